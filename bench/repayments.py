@@ -1,7 +1,7 @@
 """Checks the repayments in a dump against the orders that clients made. It uses none of the product's arithmetic."""
 
 import csv
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -12,15 +12,25 @@ Terms = tuple[str, str, int]
 
 
 class Repayment(NamedTuple):
-    """The send that a repayment names, and the amount of the original order."""
+    """The send that a repayment names, and the amount of the original order. For a discharge that is 0."""
 
     send: str
     face: int
 
 
 def read(lines: Iterable[str]) -> dict[str, Repayment]:
-    """The repayments in a dump, by id."""
-    return {row["id"]: Repayment(row["repays"], int(row["face"])) for row in csv.DictReader(lines) if row.get("repays")}
+    """The repayments and the discharges in a dump, by id. No client orders either."""
+    found = {}
+    for row in csv.DictReader(lines):
+        if row.get("repays"):
+            found[row["id"]] = Repayment(row["repays"], int(row["face"]))
+        elif (row.get("name") or "").startswith("discharge:"):
+            found[row["id"]] = Repayment(row["name"].split(":")[1], 0)
+    return found
+
+
+def is_discharge(id: str, repayments: Mapping[str, Repayment]) -> bool:
+    return id in repayments and not repayments[id].face
 
 
 def terms(send: rule.Block, repayments: Mapping[str, Repayment]) -> Terms:
@@ -31,7 +41,7 @@ def overpaid(blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repaymen
     """Each send that is repaid more than it lacks."""
     repaid: Counter[str] = Counter()
     for send in blocks.values():
-        if send.id in repayments and send.verdict != "lost":
+        if send.id in repayments and send.verdict != "lost" and not is_discharge(send.id, repayments):
             repaid[repayments[send.id].send] += send.amount
     for id, cents in repaid.items():
         if id in blocks and cents > blocks[id].amount - blocks[id].moved:
@@ -46,7 +56,7 @@ def paid_twice(
     moved: Counter[Terms] = Counter()
     repaid_terms = set()
     for send in blocks.values():
-        if send.kind != "send" or send.verdict == "lost":
+        if send.kind != "send" or send.verdict == "lost" or is_discharge(send.id, repayments):
             continue
         moved[terms(send, repayments)] += send.moved
         if send.id in repayments and repayments[send.id].send.startswith(send.account):
@@ -76,23 +86,24 @@ def for_strangers(
             yield send
 
 
+def unpaid_losers(blocks: Iterable[rule.Block], repayments: Mapping[str, Repayment]) -> list[rule.Block]:
+    """The lost purchases that no winner discharges, and that winners do not repay in full."""
+    sends = [block for block in blocks if block.kind == "send"]
+    settled: Counter[str] = Counter()
+    for send in sends:
+        if send.id in repayments and send.verdict != "lost":
+            settled[repayments[send.id].send] += rule.MOST_MONEY if is_discharge(send.id, repayments) else send.amount
+    lost = [send for send in sends if send.verdict == "lost" and send.id not in repayments and send.to != send.account]
+    return [send for send in lost if settled[send.id] < send.amount]
+
+
 def never_repaid(
     blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment], payers: Container[str]
 ) -> Iterator[rule.Block]:
-    """The lost sends of those payers who have money, unless repayments or retries since the fork cover them."""
+    """The unpaid losers of those payers who have money."""
     balances: Counter[str] = Counter()
-    winners = defaultdict(list)
     for block in blocks.values():
         balances[block.account] += rule.change(block, block)
-        if block.kind == "send" and block.verdict != "lost":
-            winners[terms(block, repayments)].append(block)
-    for loser in blocks.values():
-        is_debt = (loser.kind, loser.verdict) == ("send", "lost") and loser.id not in repayments
-        if not is_debt or loser.account not in payers or not balances[loser.account]:
-            continue
-        branch, kind = [loser], terms(loser, repayments)
-        while (earlier := blocks.get(branch[-1].prev)) and earlier.verdict == "lost":
-            branch.append(earlier)
-        lost = sum(it.amount for it in branch if it.id not in repayments and terms(it, repayments) == kind)
-        if sum(send.amount for send in winners[kind] if send.seq >= branch[-1].seq) < lost:
+    for loser in unpaid_losers(blocks.values(), repayments):
+        if loser.account in payers and balances[loser.account]:
             yield loser

@@ -118,6 +118,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [payment-notes](payment-notes.md) | A signed note names the request that a payment answers, so the till reads no clock. |
 | | [simulator-page](simulator-page.md) | A live map above the independent check. |
 | | [denials](denials.md) | A light wallet denies a payment only on a node's answer, and lists the rejected ones that it has missed. |
+| | [discharges](discharges.md) | Only a block that names a loser settles it, and witnesses keep the orders' tags. |
+| | [standing-without-blocks](standing-without-blocks.md) | A cut-off full node tells the standing that it holds. |
 | | [debts](debts.md) | A lost send is repaid by its payer, and a victim's short send is excused. |
 
 ## Bugs

@@ -31,24 +31,4 @@ The model's own fuzzer fails seeds 32, 65 and 165 of its first 300. They fail at
 ## Costs
 These were not measured. A statement can have 32 more entries. A stall with a lost sale reads its incomes once more in each review of its history.
 
-## What remains
-- Without two requests, a second purchase at one price is still taken for a retry, and the payer is asked.
-- A cheat whose wallet ignores the returned notes is bounded by the stall's limit, but is not flagged.
-- The stall forgets such a loss when its note book is trimmed, after about 1,000 later sales, or when a light history forgets a later payment. `/v1/payments` still calls it repaid.
-- A light stall hears only of the latest 32 rejected payments in its chain.
-- Blocks cannot tell a closed key's honest lost sends from a thief's, so the heir is still asked.
-
-## Removing the price
-This is a design, and has been neither modelled nor built.
-
-| Identity | Assessment |
-|---|---|
-| Eight random bytes in each send | Exact, but adds about 20 minutes to a merge. |
-| Four bits in each send | About 75 s on 3 million sends, and wrong one time in 16. |
-| Hidden in the signature's nonce | Free, but runs and aggregates drop signatures. |
-| Ask about every loser | Exact, but flags every unattended client that retries. |
-| A signed note that names the order, spread only when its send loses | Preferred. Where no copy of the note survives, a person must still be asked. |
-
-The witness would keep the note with the send, and notes of losers would spread as standings do. The payer's wallet would then sign either a repayment or a block that names the loser and its retry.
-A loser would be owed until one of those names it. That deletes most of `lost.rs`, `Book::lost_by_price` and the counting in `unpaid_sales.rs`.
-For stored debts, the ledger would sign the pairs that `lost::assess` gives at the upgrade, as it lists a write-off.
+Matching by price has since been [removed](discharges.md).

@@ -90,8 +90,8 @@ def two_phones_with_one_key_pay_each_purchase_once(binary, trigger):
 
 
 @case
-def retry_is_not_repaid_unless_the_owner_says_that_it_was_another_purchase(binary, trigger):
-    """A wiped wallet's client retries an order. With the trigger, the owner then runs `kestrel repay` twice."""
+def second_purchase_at_one_price_is_repaid_unasked_and_a_retry_is_not(binary, trigger):
+    """A wiped wallet's client pays a lost payment's price again: for a new order, or (control) as a retry."""
     with running(binary, "s-G t-s t-G") as mesh:
         payer, stall = mesh["t s"]
         mesh.cut("s-G t-G")
@@ -101,11 +101,9 @@ def retry_is_not_repaid_unless_the_owner_says_that_it_was_another_purchase(binar
         mesh.pass_hours(3)
         payer.restart("empty")
         mesh.heal("t-G")
-        payer.see_final(payer.pay(stall, 3000, "rice"))
+        payer.see_final(payer.pay(stall, 3000, "oil" if trigger else "rice"))
         mesh.heal()
-        need(lambda: f"kestrel repay {first}" in mesh.run("debts", "--data", payer.data).stdout, "question", 90)
-        runs = [mesh.run("repay", first, "--data", payer.data).returncode for _ in range(2 * trigger)]
-        assert runs == [0, 1] * trigger, f"kestrel repay exits with {runs}"
+        payer.see_final(first)
         paid = 3000 * (1 + trigger)
         return end_with({payer: GRANT - paid, stall: GRANT + paid})
 

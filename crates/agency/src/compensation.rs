@@ -140,7 +140,10 @@ impl Estate {
     fn due<S: BlockStore>(&self, lattice: &Lattice<S>, debts: &Debts<S>, approved: &BTreeSet<BlockId>) -> Vec<Debt> {
         let mut due = Vec::new();
         if debts.has_passed_to_agency(self.account) {
-            due = [debts.due(self.account), debts.stuck(self.account)].concat();
+            let sure = BTreeSet::from_iter(debts.surely_lost(self.account).iter().map(|debt| debt.send));
+            due = debts.lost(self.account);
+            due.retain(|debt| sure.contains(&debt.send) || approved.contains(&lattice.id(debt.send)));
+            due.extend([debts.due_short(self.account), debts.stuck(self.account)].concat());
         } else if self.other_heir.is_some() && approved.iter().any(|send| send.account == lattice.address(self.account))
         {
             let reimbursed = BTreeSet::from_iter(debts.reimbursed(self.account, |_| true).iter().map(|it| it.send));

@@ -101,6 +101,7 @@ impl PaymentTable {
         match (block.body.purpose(), series) {
             _ if matches!(block.body, Body::Mint { .. }) => "mint",
             (Some(Purpose::Repays { .. }), _) => "repayment",
+            (Some(Purpose::Discharges(_)), _) => "discharge",
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
             (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",

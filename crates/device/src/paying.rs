@@ -122,7 +122,6 @@ impl<D: Disk> Device<D> {
         if self.is_owner_closed() {
             return Err(Refusal::Closed);
         }
-        // A send at the price of a debt that is still due would be taken for its retry.
         if self.repay_due() {
             return Err(Refusal::Checking);
         }
@@ -416,7 +415,7 @@ impl<D: Disk> Device<D> {
         self.notice_pause();
         self.poll_head_query();
         self.claim();
-        self.repay_unpaid_sale();
+        self.seek_orders();
         self.poll_waits();
         self.repeat_lost_payments();
         self.poll_requests();
@@ -430,6 +429,7 @@ impl<D: Disk> Device<D> {
         let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
+        account.owner.review_forgotten_orders(&*self.role.view());
         self.poll_earlier_finality();
         if self.is_owner_closed() {
             return;
@@ -456,7 +456,7 @@ impl<D: Disk> Device<D> {
                 let (owner, view) = (&mut account.owner, self.role.view());
                 last.and_then(|last| owner.top_up_after(&*view, &last)).or_else(|| owner.repay_next(&*view))
             });
-            let Some(repayment) = repayment else { return false };
+            let Some(repayment) = repayment else { return self.discharge_retried() };
             if let LogEntry::Signed { block, .. } = &repayment
                 && let Some(Purpose::Repays { send, .. }) = block.body.purpose()
             {
@@ -466,6 +466,24 @@ impl<D: Disk> Device<D> {
                 self.cx.clock.wake_after(Timer::Retry);
                 return false;
             }
+        }
+        true
+    }
+
+    /// Discharges the losers that the last review has found retried. Says whether it has stopped early.
+    fn discharge_retried(&mut self) -> bool {
+        for _ in 0..CLAIMS_A_FLUSH {
+            let discharge = self.account.as_mut().and_then(|it| it.owner.discharge_next(&*self.role.view()));
+            let Some(discharge) = discharge else { return false };
+            let Ok(send) = self.sign(discharge) else {
+                self.cx.clock.wake_after(Timer::Retry);
+                return false;
+            };
+            if let Some(receive) = self.owner().and_then(|owner| owner.reclaim_discharge(&*self.role.view(), send)) {
+                // Otherwise it is claimed as any payment is.
+                _ = self.sign(receive);
+            }
+            self.cx.clock.wake_after(Timer::FollowUp);
         }
         true
     }

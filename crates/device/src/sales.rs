@@ -21,9 +21,9 @@ impl<D: Disk> Device<D> {
     pub fn sale_paid(&self, sale: &Sale) -> SalePaid {
         let Some(owner) = self.owner() else { return SalePaid::default() };
         let (mut paid, view) = (owner.sale_paid(sale), self.role.view());
-        // Only its note names the request of a send from before folder format 10, or from a lost disk.
-        for send in self.notes.sends_for(sale) {
-            if let Some(payment) = view.payment(&send) {
+        // Only its note or its tag names the request of a send from before folder format 10, or from a lost disk.
+        for send in self.notes.sends_for(sale).into_iter().chain(owner.tagged_for(sale.request)) {
+            if let Some(payment) = view.payment(&send).filter(|payment| payment.payee == sale.payee) {
                 paid.sends.insert(send, payment.amount);
             }
         }

@@ -1,17 +1,15 @@
-//! Lost payments that the blocks take for retried, though their rivals paid for other sales.
+//! Lost payments that their payer has discharged, though the till shows that nothing has paid their sales.
 //!
-//! Blocks cannot tell a retry from a second purchase at the same price, but the requests that they answered can. The payee
-//! keeps such a loss against her limit, and hands the payer's signed notes back. The payer's wallet then repays unasked.
+//! No other node can tell that a discharge is false. The payee keeps such a loss against her limit, and hands the payer's
+//! signed notes back. The payer's wallet then repays unasked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::{Liability, LiabilityKind};
 use kestrel_lattice::{Address, Amount, BlockId, Verdict};
 use kestrel_store::Disk;
-use kestrel_sync::Timer;
 use kestrel_wallet::history::Direction;
 use kestrel_wallet::note::RequestName;
-use kestrel_wallet::{LogEntry, Owner, Payment, View};
+use kestrel_wallet::{Owner, Payment, View};
 
 use crate::Device;
 
@@ -33,20 +31,24 @@ fn face(payment: &Payment) -> Amount {
     payment.repays.map_or(payment.amount, |repays| repays.face)
 }
 
-/// One loser for each request that has only losers, with the cents that nothing can have paid of it. A winner for no known
-/// request counts as a retry, unless `precedes(winner, loser)` for each of those losers.
+/// The losers whose requests have had no later payment in their place, with the cents that nothing can have paid of each.
+/// A winner for no known request counts as a retry, unless `precedes(winner, loser)` for each of those losers.
 fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId) -> bool) -> BTreeMap<BlockId, u64> {
     let (losers, winners): (Vec<_>, Vec<_>) = sends.iter().partition(|send| send.has_lost());
-    let mut requests = Vec::from_iter(winners.iter().filter_map(|winner| winner.request));
+    let (mut unmatched, mut parts) = (winners.clone(), BTreeSet::new());
     let (mut unpaid, mut spare) = (BTreeMap::new(), 0u64);
     for loser in losers.iter().filter(|loser| loser.payment.repays.is_none()) {
-        match loser.request {
-            Some(request) if !requests.contains(&request) => {
-                requests.push(request);
-                unpaid.insert(loser.id, loser.payment.amount.cents());
-            }
-            // The blocks may have booked the debt on this one instead.
-            _ => spare = spare.saturating_add(view.owing(&loser.id).owed),
+        // A request may be paid in parts, and no two of those have one sequence number.
+        let is_part = loser.request.is_some() && parts.insert((loser.request, loser.id.seq));
+        let is_retry = |winner: &&Alike| winner.request == loser.request && !precedes(&winner.id, &loser.id);
+        match unmatched.iter().position(is_retry) {
+            None if is_part => _ = unpaid.insert(loser.id, loser.payment.amount.cents()),
+            Some(retry) if is_part => _ = unmatched.remove(retry),
+            _ => {}
+        }
+        if !unpaid.contains_key(&loser.id) {
+            // What is owed for it may be for the same order.
+            spare = spare.saturating_add(view.owing(&loser.id).owed);
         }
     }
     let is_short = |send: &BlockId| view.payment(send).is_some_and(|it| it.shown().verdict == Verdict::Unfunded);
@@ -73,7 +75,6 @@ fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId
     unpaid
 }
 
-/// The payee.
 impl<D: Disk> Device<D> {
     /// Finds the owner's unpaid sales in her history, which must be up to date. Says whether that must be reviewed again.
     pub(crate) fn review_unpaid_sales(&mut self) -> bool {
@@ -84,13 +85,14 @@ impl<D: Disk> Device<D> {
             winner.seq < loser.seq && view.number_of(winner) < view.number_of(loser)
         };
         for sends in self.incomes_like_lost_sales(owner, &*view).into_values() {
-            let mut unpaid = unpaid(&*view, &sends, precedes);
-            unpaid.retain(|loser, cents| *cents > view.owing(loser).owed);
-            if let Some(first) = unpaid.keys().next() {
+            let unpaid = unpaid(&*view, &sends, precedes);
+            if let Some(first) = unpaid.keys().next()
+                && sends.len() > 1
+            {
                 let rivals = sends.iter().filter(|send| send.request.is_some() && !precedes(&send.id, first));
                 evidence.extend(rivals.map(|send| send.id));
             }
-            sales.extend(unpaid);
+            sales.extend(unpaid.into_iter().filter(|(loser, cents)| *cents > view.owing(loser).owed));
         }
         drop(view);
         self.notes.hand_back(evidence);
@@ -108,7 +110,8 @@ impl<D: Disk> Device<D> {
                 continue;
             }
             // A light wallet may have forgotten the repayment.
-            let is_rest_listed = entries.range(number..).count() == (view.next_number() - number) as usize;
+            let is_rest_listed =
+                (number..view.next_number()).all(|it| entries.contains_key(&it) || view.listed(it).is_some());
             if is_rest_listed {
                 groups.insert((payment.payer, face(&payment)), Vec::new());
             }
@@ -124,40 +127,5 @@ impl<D: Disk> Device<D> {
             }
         }
         groups
-    }
-}
-
-/// The payer.
-impl<D: Disk> Device<D> {
-    /// Repays a lost send that the owner would be asked about, if her own notes show that it had no retry.
-    pub(crate) fn repay_unpaid_sale(&mut self) {
-        if self.is_owner_closed() || self.write_offs.is_awaited(&self.role) {
-            return;
-        }
-        if let Some(repayment) = self.repayment_of_unpaid_sale() {
-            let timer = if self.sign(repayment).is_ok() { Timer::FollowUp } else { Timer::Retry };
-            self.cx.clock.wake_after(timer);
-        }
-    }
-
-    fn repayment_of_unpaid_sale(&mut self) -> Option<LogEntry> {
-        let request_of = |send: &BlockId| self.notes.get(send)?.request;
-        let is_open =
-            |debt: &Liability| debt.kind == LiabilityKind::Lost && debt.due == 0 && request_of(&debt.send).is_some();
-        let owner = &mut self.account.as_mut()?.owner;
-        if !owner.debts().any(is_open) {
-            return None;
-        }
-        let view = self.role.view();
-        owner.review_debts(&*view);
-        let winners = view.payments_from(0);
-        owner.debts().filter(|debt| is_open(debt)).find_map(|debt| {
-            let to_payee = winners.iter().filter(|(_, to, _)| *to == debt.to).map(|(id, ..)| *id);
-            let alike = |id| Some(Alike { id, payment: view.payment(&id)?, request: request_of(&id) });
-            let mut sends = Vec::from_iter(to_payee.chain(view.lost_sends()).filter_map(alike));
-            sends.retain(|send| (send.payment.payee, face(&send.payment)) == (debt.to, debt.face));
-            let cents = *unpaid(&*view, &sends, |winner, loser| view.leads_to(winner, loser)).get(&debt.send)?;
-            owner.repay_unretried(&*view, debt, cents)
-        })
     }
 }

@@ -25,7 +25,10 @@ impl<D: Disk> Device<D> {
         requests.extend(account.owner.seek_witnesses(&self.cx.clock, &*self.role.view(), self.cx.router.next_hop()));
         for request in requests {
             match self.role.evidence_for_witness(&self.cx, &request) {
-                Some(evidence) => self.cx.send(request.peer, Message::Keep(Keep { id: request.id, evidence })),
+                Some(evidence) => {
+                    crate::order_tags::leave_with(&mut self.cx, &account.owner, request.peer);
+                    self.cx.send(request.peer, Message::Keep(Keep { id: request.id, evidence }));
+                }
                 None => account.unsent.push(request),
             }
         }

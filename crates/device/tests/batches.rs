@@ -187,12 +187,8 @@ fn a_restored_payer_who_buys_the_same_thing_twice_pays_twice() {
         mesh.join(payer, STALL);
         mesh.wait(10);
         reach_ledger(&mut mesh);
-        // The second sale was lost with its disk, and nobody saw it. The other two are rivals at one price, so she is asked.
-        let question = |mesh: &Mesh| mesh[payer].owner().unwrap().debts().find(|it| it.is_question()).map(|it| it.send);
-        mesh.within(200, |mesh| mesh[payer].may_sign() && question(mesh).is_some());
-        while !mesh[payer].review_history() {}
-        let loser = question(&mesh).unwrap();
-        mesh[payer].repay(&loser).unwrap();
+        // The second sale was lost with its disk, and nobody saw it.
+        mesh.within(200, |mesh| mesh[payer].may_sign());
         mesh.within(100, |mesh| mesh.balance(STALL) == BALANCE + 62);
         assert_eq!(mesh[LEDGER].lattice().conflicted().len(), 1, "only the payer has forked: {kinds}");
     }

@@ -4,10 +4,10 @@ use kestrel_device::Message;
 use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
 use kestrel_lattice::{BlockId, Keyring, Verdict};
 use kestrel_light::{Message as Light, Report};
-use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER};
-use kestrel_wallet::note::{Note, RequestName};
+use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER, WalletLog};
+use kestrel_wallet::note::{Note, RequestName, Sale};
 use kestrel_wallet::page::{Limit, Row};
-use kestrel_wallet::{Order, Refusal};
+use kestrel_wallet::{LogEntry, Order, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -206,29 +206,222 @@ fn a_payee_who_never_claimed_a_lost_send_sees_it_repaid() {
     assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE });
 }
 
+/// The payer buys in the hamlet, loses her disk, and pays the same again in town. Returns the send that has lost.
+fn pay_on_both_branches(mesh: &mut Mesh, cents: u64, is_retry: bool) -> BlockId {
+    let (first, lost) = buy_in_hamlet(mesh, cents);
+    restore_in_town(mesh, MemoryDisk::default());
+    let order = if is_retry { first } else { mesh.order(STALL, cents) };
+    let rival = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &rival));
+    lost
+}
+
+fn drop_tags(mesh: &mut Mesh) {
+    mesh.meddle(|_, _, message| if matches!(message, Message::Tags(_)) { Vec::new() } else { vec![message] });
+}
+
+fn questions(mesh: &Mesh) -> usize {
+    mesh[PAYER].owner().unwrap().debts().filter(|debt| debt.is_question()).count()
+}
+
+/// The payer never meets the stall again, and in half of the runs she has lost the keys of both orders.
 #[test]
-fn a_retry_cancels_its_lost_original_unless_the_payer_says_that_there_were_two_purchases() {
+fn a_retry_is_paid_once_and_two_purchases_at_one_price_twice_with_no_question() {
+    for (kinds, purchases) in KINDS.into_iter().flat_map(|kinds| [(kinds, 1), (kinds, 2)]) {
+        for is_wiped_again in [false, true] {
+            let mut mesh = Mesh::new(kinds);
+            let lost = pay_on_both_branches(&mut mesh, PRICE, purchases == 1);
+            if is_wiped_again {
+                restore_in_town(&mut mesh, MemoryDisk::default());
+            }
+            hamlet_comes_to_town(&mut mesh);
+            for _ in 0..2 {
+                let paid = purchases * PRICE;
+                assert_eq!(settled(&mesh), [BALANCE - paid, BALANCE + paid, BALANCE], "{kinds} {is_wiped_again}");
+                assert_eq!((questions(&mesh), mesh[STALL].flag(&mesh.address(PAYER))), (0, None), "{kinds}");
+                for node in [PAYER, STALL] {
+                    assert_eq!(owing(&mut mesh, node, &lost), Owing { owed: 0, due: 0, repaid: PRICE }, "{kinds}");
+                }
+                assert!(rows(&mut mesh, PAYER).iter().all(|row| row.cents > 1), "a discharge is no payment");
+                restore_in_town(&mut mesh, MemoryDisk::default());
+                mesh.wait(30);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_retry_is_discharged_though_it_has_emptied_the_account() {
     for kinds in KINDS {
         let mut mesh = Mesh::new(kinds);
-        let (order, lost) = buy_in_hamlet(&mut mesh, PRICE);
-        restore_in_town(&mut mesh, MemoryDisk::default());
-        let retry = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
-        mesh.within(30, |mesh| mesh.is_final(PAYER, &retry));
+        let lost = pay_on_both_branches(&mut mesh, BALANCE, true);
         hamlet_comes_to_town(&mut mesh);
-        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER)), (BALANCE + PRICE, 0), "{kinds}");
-        assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE });
-        assert!(mesh[PAYER].owner().unwrap().debts().any(|debt| debt.send == lost && debt.is_question()));
+        assert_eq!((owing(&mut mesh, STALL, &lost).owed, mesh[STALL].flag(&mesh.address(PAYER))), (0, None), "{kinds}");
+        pay_for_good(&mut mesh, GATEWAY, PAYER, 5);
+        mesh.wait(30);
+        pay_for_good(&mut mesh, PAYER, SUPPLIER, 5);
+        mesh.wait(30);
+        assert_eq!(settled(&mesh), [0, 2 * BALANCE, BALANCE + 5], "{kinds}");
+    }
+}
 
-        mesh[PAYER].decline_debt(&lost).unwrap();
-        mesh.wait(1);
-        let disk = mesh.backup(PAYER);
-        restore_in_town(&mut mesh, disk);
-        assert_eq!(mesh[PAYER].owner().unwrap().debts().count(), 0);
+#[test]
+fn with_no_tag_a_loser_is_owed_until_its_payer_says_whether_it_was_retried() {
+    for (kinds, is_retry) in KINDS.into_iter().flat_map(|kinds| [(kinds, true), (kinds, false)]) {
+        let mut mesh = Mesh::new(kinds);
+        drop_tags(&mut mesh);
+        let lost = pay_on_both_branches(&mut mesh, PRICE, is_retry);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(
+            (settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh)),
+            (BALANCE + PRICE, PRICE, 1),
+            "{kinds}"
+        );
+        assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
+        if is_retry {
+            mesh[PAYER].decline_debt(&lost).unwrap();
+            mesh.wait(30);
+            assert_eq!(
+                (settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh)),
+                (BALANCE + PRICE, 0, 0),
+                "{kinds}"
+            );
+            assert_eq!(owing(&mut mesh, STALL, &lost).owed, 0, "{kinds}");
+        }
 
+        // She may also change her mind.
         tap(&mut mesh, PAYER, &lost).unwrap();
         assert_eq!(tap(&mut mesh, PAYER, &lost), Err(Refusal::NothingOwed));
         mesh.wait(30);
-        assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE);
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER)), (BALANCE + 2 * PRICE, 0), "{kinds}");
+    }
+}
+
+/// The retry is paid with the supplier's money, whose own restore then rejects that.
+#[test]
+fn a_loser_is_owed_as_far_as_its_retry_has_bounced() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (order, lost) = fork(&mut mesh, BALANCE);
+        mesh.cut_off(PAYER);
+        mesh.join(SUPPLIER, PAYER);
+        mesh.wait(30);
+        let income = mesh.pay(SUPPLIER, PAYER, PRICE);
+        mesh.within(100, |mesh| mesh.is_claimed(PAYER, &income));
+        mesh.within(100, |mesh| mesh.submit(PAYER, &order).is_ok());
+        mesh.wait(10);
+        mesh.lose_disk(SUPPLIER);
+        mesh.join(GATEWAY, SUPPLIER);
+        pay_for_good(&mut mesh, SUPPLIER, GATEWAY, BALANCE);
+        mesh.join(GATEWAY, PAYER);
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(120);
+        assert_eq!(questions(&mesh), 0, "{kinds}");
+        for node in [PAYER, STALL] {
+            assert_eq!(owing(&mut mesh, node, &lost), Owing { owed: PRICE, due: PRICE, repaid: 0 }, "{kinds} {node}");
+        }
+    }
+}
+
+/// Only the payer can discharge it.
+#[test]
+#[should_panic(expected = "a retried payment is owed")]
+fn a_retry_is_no_loss_though_its_payer_never_comes_back() {
+    let mut mesh = Mesh::new("LGFFF");
+    let lost = pay_on_both_branches(&mut mesh, PRICE, true);
+    mesh.cut_off(PAYER);
+    hamlet_comes_to_town(&mut mesh);
+    assert_eq!(owing(&mut mesh, STALL, &lost).owed, 0, "a retried payment is owed");
+}
+
+#[test]
+fn an_order_that_has_lost_twice_is_repaid_once() {
+    for (kinds, purchases) in KINDS.into_iter().flat_map(|kinds| [(kinds, 1), (kinds, 2)]) {
+        let mut mesh = Mesh::new(kinds);
+        let old = mesh.backup(PAYER);
+        let (first, _) = buy_in_hamlet(&mut mesh, PRICE);
+        mesh.start_from(PAYER, old);
+        mesh.join(PAYER, SUPPLIER);
+        mesh.within(200, |mesh| mesh[PAYER].may_sign());
+        let order = if purchases == 1 { first } else { mesh.order(STALL, PRICE) };
+        let second = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
+        mesh.within(30, |mesh| mesh.is_saved(PAYER, &second));
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        pay_for_good(&mut mesh, PAYER, GATEWAY, 2);
+        hamlet_comes_to_town(&mut mesh);
+        let end = (settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh));
+        assert_eq!(end, (BALANCE + purchases * PRICE, 0, 0), "{kinds}");
+    }
+}
+
+/// More than a statement lists, and than a search names. Every third order is not retried.
+#[test]
+fn many_losers_at_one_price_are_each_paid_once_and_leave_a_light_stall_no_loss() {
+    for kinds in ["LGlll", "LGFll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(PAYER, STALL);
+        mesh.wait(10);
+        let orders = Vec::from_iter((0..75).map(|_| mesh.order(STALL, 10)));
+        let lost = Vec::from_iter(orders.iter().map(|order| mesh.submit(PAYER, order).unwrap()));
+        mesh.within(60, |mesh| lost.iter().all(|send| mesh.is_claimed(STALL, send)));
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        for (_, order) in orders.iter().enumerate().filter(|(index, _)| index % 3 > 0) {
+            mesh.submit(PAYER, &Order { minute: order.minute + 1, ..*order }).unwrap();
+        }
+        mesh.wait(30);
+        hamlet_comes_to_town(&mut mesh);
+        mesh.wait(60);
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER)), (BALANCE + 750, 0), "{kinds}");
+        for _ in 0..2 {
+            rows(&mut mesh, STALL);
+            assert_eq!(mesh[STALL].owner().unwrap().history().money().lost, 0, "{kinds}");
+            assert!(mesh[STALL].keep_all());
+            mesh.cut_power(STALL);
+        }
+    }
+}
+
+#[test]
+fn a_request_that_was_paid_in_part_cannot_be_paid_in_full_after_a_lost_disk() {
+    for kinds in KINDS {
+        let (mut mesh, request) = (Mesh::new(kinds), RequestName::of_key(b"rice"));
+        let sale = Sale { payee: mesh.address(STALL), request };
+        let pay = |mesh: &mut Mesh, cents| {
+            mesh.within(200, |mesh| mesh[PAYER].may_sign());
+            mesh.wait(5);
+            mesh[PAYER].note_asked(sale, PRICE.try_into().unwrap()).unwrap();
+            let order = mesh.order(STALL, cents);
+            mesh[PAYER].pay_request(&order, None, Some(request))
+        };
+        mesh.join(PAYER, STALL);
+        let part = pay(&mut mesh, 1000).unwrap();
+        mesh.wait(10);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        mesh.within(60, |mesh| mesh.is_final(PAYER, &part));
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        mesh.join(PAYER, STALL);
+        assert_eq!(pay(&mut mesh, PRICE), Err(Refusal::OverRequest { left: 2000, earlier: Some(part) }), "{kinds}");
+        pay(&mut mesh, 2000).unwrap();
+    }
+}
+
+/// The payer's wallet log is as an earlier version wrote it, and nobody has a tag.
+#[test]
+fn a_retry_from_before_the_upgrade_is_neither_repaid_nor_flagged_and_is_still_asked_about() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        drop_tags(&mut mesh);
+        let lost = pay_on_both_branches(&mut mesh, PRICE, true);
+        mesh[PAYER].sync().unwrap();
+        let (mut disk, payer) = (mesh.backup(PAYER), mesh.address(PAYER));
+        let untagged = |entries: Vec<LogEntry>| entries.into_iter().filter(|it| *it != LogEntry::Tagging).collect();
+        WalletLog::open::<LogEntry>(&mut disk, &payer).unwrap().0.compact(&mut disk, &payer, untagged).unwrap();
+        restore_in_town(&mut mesh, disk);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh)), (BALANCE + PRICE, 0, 1), "{kinds}");
+        tap(&mut mesh, PAYER, &lost).unwrap();
+        mesh.wait(30);
+        assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "{kinds}");
     }
 }
 
@@ -240,8 +433,10 @@ fn pay_sale(mesh: &mut Mesh, key: &str, later: u32) -> BlockId {
     send
 }
 
-/// The stall's till counts a lost payment for the request "rice", and its rival for the request `second`. Returns the first.
+/// The stall's till counts a lost payment for the request "rice", and its rival for the request `second`.
+/// The payer then says that the first was retried, and this returns it.
 fn sell_on_both_branches(mesh: &mut Mesh, second: &str) -> BlockId {
+    drop_tags(mesh);
     let names = ["rice", second].map(|key| RequestName::of_key(key.as_bytes()));
     mesh.join(PAYER, STALL);
     mesh.wait(10);
@@ -258,6 +453,9 @@ fn sell_on_both_branches(mesh: &mut Mesh, second: &str) -> BlockId {
     hamlet_comes_to_town(mesh);
     rows(mesh, STALL);
     assert!(mesh[STALL].answer_request(names[1], &rival));
+    assert_eq!(arrears(mesh, PAYER), PRICE, "only a block that names the loser settles it");
+    mesh[PAYER].decline_debt(&lost).unwrap();
+    mesh.wait(30);
     lost
 }
 
@@ -276,26 +474,47 @@ fn two_sales_at_one_price_stay_a_loss_until_the_payer_s_wallet_repays_unasked() 
     }
 }
 
-/// With no request, nothing tells the second purchase from a retry, so the payer is only asked.
+/// Two equal parts of one request lose, and the payer says that two payments for another request were their retries.
 #[test]
-#[should_panic(expected = "two purchases were paid once")]
-fn two_purchases_at_one_price_with_no_request_are_both_paid_unasked() {
-    let mut mesh = Mesh::new("LGFFF");
-    buy_in_hamlet(&mut mesh, PRICE);
-    restore_in_town(&mut mesh, MemoryDisk::default());
-    let order = mesh.order(STALL, PRICE);
-    let second = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
-    mesh.within(30, |mesh| mesh.is_final(PAYER, &second));
-    hamlet_comes_to_town(&mut mesh);
-    mesh.join(PAYER, STALL);
-    mesh.wait(60);
-    assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two purchases were paid once");
+fn every_falsely_discharged_part_of_a_sale_stays_a_loss() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        drop_tags(&mut mesh);
+        mesh.join(PAYER, STALL);
+        mesh.wait(10);
+        rows(&mut mesh, STALL);
+        let [rice, oil] = ["rice", "oil"].map(|key| RequestName::of_key(key.as_bytes()));
+        [rice, oil].into_iter().for_each(|name| _ = mesh[STALL].open_request(name));
+        let lost = [0, 0].map(|later| pay_sale(&mut mesh, "rice", later));
+        mesh.wait(10);
+        rows(&mut mesh, STALL);
+        assert!(lost.iter().all(|part| mesh[STALL].answer_request(rice, part)));
+
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        let rivals = [1, 1].map(|later| pay_sale(&mut mesh, "oil", later));
+        mesh.within(30, |mesh| mesh.is_final(PAYER, &rivals[1]));
+        hamlet_comes_to_town(&mut mesh);
+        rows(&mut mesh, STALL);
+        assert!(rivals.iter().all(|part| mesh[STALL].answer_request(oil, part)));
+        mesh.meddle(|_, to, message| match message {
+            Message::Note(_) | Message::Tags(_) if to == PAYER => Vec::new(),
+            _ => vec![message],
+        });
+        assert_eq!(mesh[PAYER].owner().unwrap().paid_alike(&lost[0]), 2);
+        lost.iter().for_each(|part| mesh[PAYER].decline_debt(part).unwrap());
+        mesh.wait(30);
+        assert_eq!(
+            (arrears(&mesh, PAYER), lost.map(|it| owing(&mut mesh, STALL, &it).owed)),
+            (0, [PRICE; 2]),
+            "{kinds}"
+        );
+    }
 }
 
 /// The payer's wallet never gets its notes back.
 #[test]
 #[should_panic(expected = "the payer is not flagged")]
-fn a_payer_who_leaves_one_of_two_sales_unpaid_is_in_arrears() {
+fn a_payer_who_falsely_discharges_one_of_two_sales_is_in_arrears() {
     let mut mesh = Mesh::new("LGFFF");
     let lost = sell_on_both_branches(&mut mesh, "oil");
     assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);

@@ -139,6 +139,7 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
             None => ",,".to_owned(),
             Some(Purpose::Repays { send, face }) => format!("{},{},", text(Some(send)), face.cents()),
             Some(Purpose::Name(name)) => format!(",,{name}"),
+            Some(Purpose::Discharges(it)) => format!(",,discharge:{}:{}", text(Some(it.loser)), it.retry),
         };
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));

@@ -62,6 +62,17 @@ pub enum Purpose {
     },
     /// The agency's name for a grant or a mint, by which its chain shows what it has paid.
     Name(Hash),
+    /// It is a send to its own account, and is signed only to say this.
+    Discharges(Discharge),
+}
+
+/// A payer's word that a lost send is not owed, because a winner has paid the same order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Discharge {
+    /// The lost send.
+    pub loser: BlockId,
+    /// That winner's sequence number.
+    pub retry: u32,
 }
 
 /// A [`Body`] as it is stored and sent. Blocks with a purpose are variants of their own, so that the others take no
@@ -119,6 +130,18 @@ impl Body {
     /// A mint with no name.
     pub fn mint(amount: Amount) -> Self {
         Self::Mint { amount, purpose: None }
+    }
+
+    /// The send that carries a discharge. It has no date, so two phones with one key sign the same block.
+    pub fn discharge(discharge: Discharge) -> Self {
+        let purpose = Some(Box::new(Purpose::Discharges(discharge)));
+        let amount = Amount::try_from(1).expect("a cent is an amount");
+        Self::Send { to: discharge.loser.account, amount, minute: 0, purpose }
+    }
+
+    /// Whether it carries a discharge, and so is no payment.
+    pub fn is_discharge(&self) -> bool {
+        matches!(self.purpose(), Some(Purpose::Discharges(_)))
     }
 
     /// What it is for, if it says.

@@ -29,7 +29,7 @@ mod store;
 pub mod town;
 
 pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
-pub use block::{Block, Body, Enrolment, Purpose};
+pub use block::{Block, Body, Discharge, Enrolment, Purpose};
 pub use certified::NodeCertificate;
 pub use chain::{Chain, ChainLink};
 pub use checkpoint::Checkpoint;

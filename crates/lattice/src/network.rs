@@ -22,6 +22,9 @@ pub enum Inadmissible {
     /// A mint says that it repays a send.
     #[error("only a send can be a repayment")]
     MintRepays,
+    /// A discharge is for another account's send, or pays somebody.
+    #[error("a discharge is a cent to its own account, and names a send of that account")]
+    Discharge,
     /// A `close` has no good order.
     #[error("the agency has not ordered this account closed")]
     NotOrdered,
@@ -173,6 +176,9 @@ impl Network {
                 _ = hash_id(hasher.update(b"p"), &send).update(&face.cents().to_le_bytes())
             }
             Some(Purpose::Name(name)) => _ = hasher.update(b"n").update(&name.0),
+            Some(Purpose::Discharges(discharge)) => {
+                _ = hash_id(hasher.update(b"d"), &discharge.loser).update(&discharge.retry.to_le_bytes())
+            }
         }
         BlockId { account: block.account, seq: block.seq, hash: Hash(hasher.finalize().into()) }
     }
@@ -190,6 +196,11 @@ impl Network {
     /// Checks all that a block must satisfy by itself. Its owner's signature is the caller's business.
     pub fn admits(&self, block: &Block) -> Result<(), Inadmissible> {
         let (is_agency, purpose) = (block.account == self.agency_address, block.body.purpose());
+        if let Some(Purpose::Discharges(discharge)) = purpose
+            && (discharge.loser.account != block.account || block.body != Body::discharge(discharge))
+        {
+            return Err(Inadmissible::Discharge);
+        }
         match &block.body {
             Body::Open(enrolment) if *block != Block::open((**enrolment).clone()) => Err(Inadmissible::Misplaced),
             Body::Open(enrolment) if !self.enrols(enrolment) => Err(Inadmissible::NotEnrolled),

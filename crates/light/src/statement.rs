@@ -4,7 +4,7 @@
 //! has proved for itself: see `wallet/debts`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS, Owing};
@@ -45,6 +45,10 @@ pub struct Statement {
     /// If she has asked for [`Item::Claims`], the verdicts on those sends, the latest claimed first. The digest leaves them out.
     #[serde(deserialize_with = "at_most::<_, _, { Item::CLAIM_PAGE }>")]
     pub claims: Vec<Judgement>,
+    /// The sequence numbers of her anchored receives whose sends have lost, are made good in full, and are not in `owing`.
+    /// Her history does not show a discharge.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_REJECTED_CLAIMS>")]
+    pub made_good: Vec<u32>,
 }
 
 /// A branch that has lost.
@@ -58,13 +62,14 @@ pub struct LostBranch {
 
 impl Statement {
     /// An account's statement at a full node. The work is counted in the prover's steps.
+    /// With it come the accounts that owe her for a lost send.
     pub(crate) fn of<S: BlockStore>(
         lattice: &Lattice<S>,
         prover: &FullProver<S>,
         account: Acct,
         rejected_incomes: impl Iterator<Item = Ref>,
         rejected_claims: Vec<(u32, Judgement)>,
-    ) -> Self {
+    ) -> (Self, BTreeSet<Acct>) {
         let debts = Debts::new(lattice);
         let mut liabilities = debts.liabilities(account);
         liabilities.retain(|debt| debt.kind != LiabilityKind::Lost);
@@ -75,12 +80,21 @@ impl Statement {
             LocalBody::Send { .. } => Some(at),
             _ => lattice.source(at, &lattice.record(at)),
         };
-        let rejected = prover.rejected_blocks(account).filter_map(send_of);
-        let mut owing = Vec::from_iter(rejected.map(|send| (send, debts.owing(send))));
-        owing.sort_by_key(|(send, _)| Reverse(*send));
-        owing.truncate(MOST_OWING - MOST_LISTED);
+        let mut rejected = Vec::from_iter(
+            prover.rejected_blocks(account).take(SEARCHED_BLOCKS).filter_map(|at| Some((send_of(at)?, at))),
+        );
+        rejected.sort_by_key(|(send, _)| Reverse(*send));
+        let (latest, earlier) = rejected.split_at(rejected.len().min(MOST_OWING - MOST_LISTED));
+        let mut owing = Vec::from_iter(latest.iter().map(|(send, _)| (*send, debts.owing(*send))));
+        let has_lost = |send: Ref| lattice.status(send).verdict == Verdict::Lost;
+        let is_made_good = |send: Ref| has_lost(send) && debts.owing(send).owed == 0;
+        let made_good = earlier.iter().filter(|(send, _)| is_made_good(*send)).take(MOST_REJECTED_CLAIMS);
+        let made_good = made_good.map(|(_, claim)| lattice.fields(*claim).seq).collect();
         let rejected_incomes = Vec::from_iter(rejected_incomes.take(MOST_LISTED));
         owing.extend(rejected_incomes.iter().map(|send| (*send, debts.owing(*send))));
+        let sends = rejected.iter().map(|(send, _)| send).chain(&rejected_incomes).copied();
+        let unpaid = sends.filter(|send| has_lost(*send) && !is_made_good(*send));
+        let debtors = unpaid.map(|send| lattice.fields(send).account).collect();
 
         let statement = Self {
             lost_branches: lost_branches(lattice, account),
@@ -88,11 +102,12 @@ impl Statement {
             held_back: debts.held_back(account),
             rejected_claims,
             claims: Vec::new(),
+            made_good,
             rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
         prover.count_steps(debts.reads() as usize);
-        statement
+        (statement, debtors)
     }
 
     /// Tells it from another of the same account. An empty one has none.

@@ -11,8 +11,6 @@ use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
 
 /// So many of a leaf's waiting receives are offered as sources of money.
 const WAITING_SHOWN: usize = 64;
-/// So many items of its other lists are read for a statement of debts.
-const MOST_LISTED: usize = 256;
 /// A run goes on past an aggregate signature for this many blocks in the hope of a plain one, which is far smaller.
 const FURTHER: usize = 200;
 /// Finding a block by its id takes as long as walking back over so many.
@@ -59,10 +57,10 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
     }
 
-    /// The first of the blocks that an account's leaf lists as rejected.
+    /// The blocks that an account's leaf lists as rejected.
     pub fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
         let blocks = self.tree.into_iter().flat_map(move |(state, _)| state.rejected_blocks(account));
-        blocks.take(MOST_LISTED).inspect(|_| self.count_steps(1))
+        blocks.inspect(|_| self.count_steps(1))
     }
 
     /// How many of an account's blocks are anchored as of the root.

@@ -30,6 +30,7 @@ mod log;
 mod message;
 pub mod names;
 pub mod note;
+pub mod order_tag;
 mod orders;
 mod owner;
 pub mod page;

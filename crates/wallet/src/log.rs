@@ -58,6 +58,8 @@ pub enum LogEntry {
     Asked(Sale, Amount),
     /// This send pays so much towards a sale. It goes before the send's entry, and counts only with that.
     ForSale(Sale, BlockId, Amount),
+    /// The later blocks are from a version that leaves [order tags](crate::order_tag) with its witnesses.
+    Tagging,
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

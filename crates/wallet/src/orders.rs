@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Amount, BlockId, Hash};
 
+use crate::order_tag::ShortHash;
 use crate::{Payment, View};
 
 /// A client's wish to pay.
@@ -120,6 +121,8 @@ pub enum Refusal {
 #[derive(Default)]
 pub(crate) struct Orders {
     by_request: BTreeMap<Hash, (BlockId, Address, Amount)>,
+    /// The same the other way round, for [order tags](crate::order_tag).
+    by_send: BTreeMap<ShortHash, ShortHash>,
     /// The requests whose payees were not known to be enrolled.
     pub unchecked: BTreeSet<Hash>,
     /// The payees of all the others.
@@ -141,7 +144,13 @@ impl Orders {
             self.payees.insert(to);
         }
         self.by_request.insert(request, (id, to, amount));
+        self.by_send.insert(id.hash.into(), request.into());
         self.unsaved.insert(id, to);
+    }
+
+    /// The idempotency key for which a send was signed on this disk.
+    pub fn key_of(&self, send: &BlockId) -> Option<ShortHash> {
+        self.by_send.get(&send.hash.into()).copied()
     }
 
     /// A repayment needs a witness as a payment does.

@@ -127,6 +127,11 @@ impl<'a> Page<'a> {
         self.owner.debts()
     }
 
+    /// See [`Owner::paid_alike`].
+    pub fn paid_alike(&self, send: &BlockId) -> usize {
+        self.owner.paid_alike(send)
+    }
+
     /// The number of a payment, if it is in the history.
     pub fn number_of(&self, id: &BlockId) -> Option<u32> {
         self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
@@ -156,7 +161,10 @@ impl<'a> Page<'a> {
         let payment = self.view.listed(number).expect("the history has just been reviewed");
         // The history stops following a payment that is final, and these two can change later.
         let claimed = state.claimed || state.moved > 0 && payment.claimed_at.is_some();
-        State { claimed, payer_flag: self.view.payer_flag(&payment.payer), ..state }
+        // Nor does it follow every debt, which can end with no payment to her.
+        let owing =
+            if state.owing.owed > 0 { self.owner.owing(&*self.view, &self.view.id_of(number)) } else { state.owing };
+        State { claimed, owing, payer_flag: self.view.payer_flag(&payment.payer), ..state }
     }
 
     /// A payment in the history.

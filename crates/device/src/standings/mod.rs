@@ -119,7 +119,7 @@ impl<D: Disk> Device<D> {
             AnyRole::Light(light) => light.wallet.flag_of_account(account),
             AnyRole::Full(full) => match full.serving_stand_in() {
                 Some(stand_in) => stand_in.wallet.flag_of_account(account),
-                None => full.flags().of(full.lattice.account(account)?),
+                None => full.flags().standing_of(account),
             },
         }
     }

@@ -121,7 +121,10 @@ impl Trial {
         let account = lattice.account(&mesh.address(WALLET)).unwrap();
         for at in (1..).map_while(|seq| lattice.winner(account, seq)) {
             let Body::Send { amount, .. } = lattice.block(at).body else { continue };
-            assert!(amounts.insert(amount), "the order for {amount:?} was paid twice");
+            assert!(
+                lattice.block(at).body.is_discharge() || amounts.insert(amount),
+                "the order for {amount:?} was paid twice"
+            );
             assert_eq!(mesh[WALLET].payment(&lattice.id(at)), mesh[LEDGER].payment(&lattice.id(at)));
         }
         assert!(self.incomes.iter().all(|send| mesh.is_final(WALLET, send) && mesh.is_claimed(WALLET, send)));

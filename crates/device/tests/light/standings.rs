@@ -107,6 +107,24 @@ fn a_payer_whose_send_has_lost_is_risky_until_her_repayment_is_final() {
 }
 
 #[test]
+fn a_cut_off_full_node_tells_the_standing_that_it_holds_of_an_account_whose_blocks_it_lacks() {
+    let mut mesh = Mesh::new("LGFl");
+    let (fixture, later) = (mesh.town.fixture.clone(), mesh.town.send(PAYER, BAKER, 5));
+    let findings = [(later, None), (fixture.network.id(&fixture.open(999)), Some(Flag::Arrears))];
+    let sign = |(head, flag)| AccountStanding::sign(&fixture.network, &fixture.ledger, Finding::new(head, 9, flag));
+    let mut brought = Some(StandingMessage::of(&fixture.network, findings.map(sign).to_vec()));
+    mesh.meddle(move |from, _, message| {
+        let added = if from == WALKER { brought.take() } else { None };
+        [message].into_iter().chain(added.map(Message::from)).collect()
+    });
+    mesh.join(STALL, WALKER);
+    for (head, flag) in findings {
+        mesh.within(10, |mesh| mesh[STALL].standings().finding(&head.account).is_some());
+        assert_eq!(mesh[STALL].flag(&head.account), flag);
+    }
+}
+
+#[test]
 fn a_repayment_behind_an_invented_receive_clears_nobody() {
     let mut mesh = town('l');
     let lost = lose_a_send(&mut mesh, PAYER, BALANCE);

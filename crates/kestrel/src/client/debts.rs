@@ -65,9 +65,13 @@ fn listing(debts: &Value) -> String {
                 amount(&debt["due"])
             ));
         }
+        let question = format!(
+            "is owed only if you made more purchases at that price than the {} that went through. If not, add --decline",
+            debt["paid_alike"]
+        );
         let choice = match text(&debt["kind"]) {
             _ if debt["optional"] == 0 => continue,
-            "lost" => "is owed only if there were two purchases at that price. If there were",
+            "lost" => &question,
             "inherited-lost" => "is owed only if you made that payment with your old key. If you did",
             "short" => "is passed on when you are repaid. To pay it now",
             _ => "is owed by your old account. To pay it",

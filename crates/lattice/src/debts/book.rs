@@ -6,15 +6,13 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::lost::{self, After, Assessment, Loser, Promise, Role};
+use super::lost::{self, After, PaidOrders};
 use super::sends::{Price, RepaymentChain, Send};
 use super::{Debts, forfeit_name, total};
-use crate::{Acct, BlockStore, Ref, Verdict};
+use crate::{Acct, BlockStore, Purpose, Ref, Verdict};
 
 /// If more stand-ins than this have bounced at one price, all that failed at that price counts as still owed.
 const MOST_BOUNCED: usize = 64;
-/// A lost repayment that names no send is compared with so many blocks before it.
-const NEAREST_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Book {
@@ -22,9 +20,7 @@ pub(super) struct Book {
     pub lost: Vec<LostSend>,
     /// Where each is in that list.
     lost_index: BTreeMap<Ref, usize>,
-    /// What is owed for them, at each price that an ordinary one has.
-    lost_by_price: BTreeMap<Price, u64>,
-    /// The winners that are taken for their retries.
+    /// The winners for which they are discharged.
     retries: BTreeSet<Ref>,
     /// Whether it has too many losers to read. `lost` is then empty.
     is_over_bound: bool,
@@ -44,20 +40,15 @@ pub(super) struct Book {
 
 pub(super) struct LostSend {
     pub send: Send,
-    /// The sequence number at which its branch leaves the winners.
-    pub fork: u32,
     /// What it lacks, less the repayments that name it. For a lost repayment, which is no debt, it is zero.
     pub unrepaid: u64,
-    /// The part of that which no retry covers.
-    pub owed: u64,
-    /// The winner that is taken for its retry.
-    pub retry: Option<Ref>,
+    /// The send that bears its order, if it is discharged.
+    pub discharged_for: Option<Ref>,
 }
 
 impl LostSend {
-    /// Whether it is taken for the same order as a loser on another branch, which bears the debt for both.
-    pub fn is_duplicate(&self) -> bool {
-        self.retry.is_none() && self.unrepaid > self.owed
+    pub fn owed(&self) -> u64 {
+        if self.discharged_for.is_some() { 0 } else { self.unrepaid }
     }
 }
 
@@ -92,7 +83,7 @@ impl Book {
         match self.shortfalls.binary_search_by_key(&send.seq, |(short, _)| short.seq) {
             Ok(index) if self.shortfalls[index].0.at == send.at => self.shortfalls[index].1,
             _ if self.is_over_bound => send.amount.cents().saturating_sub(self.repaid(send.at)),
-            _ => self.loser(send.at).map_or(0, |loser| loser.owed),
+            _ => self.loser(send.at).map_or(0, LostSend::owed),
         }
     }
 }
@@ -112,7 +103,7 @@ impl<S: BlockStore> Debts<'_, S> {
         let lattice = self.lattice;
         let is_over_bound = lattice.losers_of(account) > self.most_losers;
         let losers = if is_over_bound { Vec::new() } else { self.lost_sends(account) };
-        let forks = losers.iter().filter_map(|(_, after)| if let After::Fork(seq) = after { Some(*seq) } else { None });
+        let forks = lost::first_fork(&losers).into_iter();
         let first_to_read = if is_over_bound { Some(0) } else { forks.chain(lattice.first_short_send(account)).min() };
         let Some(first_to_read) = first_to_read else { return Book::default() };
 
@@ -161,49 +152,51 @@ impl<S: BlockStore> Debts<'_, S> {
         }
     }
 
-    fn add_lost(&self, book: &mut Book, account: Acct, lost_sends: &[(Send, After)], sends: &[Send]) {
-        let (lattice, address) = (self.lattice, self.lattice.address(account));
-        book.lost_index = lost_sends.iter().enumerate().map(|(index, (send, _))| (send.at, index)).collect();
-        let role = |send: &Send| {
-            let Some(named) = send.repays() else { return Role::Ordinary(book.repaid(send.at)) };
-            match self.find(&named) {
-                _ if named.account != address => Role::RepaysForeign,
-                Some(at) if lattice.is_winner(at) => Role::RepaysWinner(named.seq),
-                Some(at) if book.lost_index.contains_key(&at) => Role::RepaysLoser(book.lost_index[&at]),
-                // Only a cheat names a receive, and taking that for a promise harms nobody else.
-                Some(at) if lattice.lineage(send.at).take(NEAREST_BLOCKS).any(|earlier| earlier == at) => {
-                    Role::RepaysForeign
-                }
-                _ => Role::RepaysUnknown,
-            }
-        };
-        let losers = Vec::from_iter(lost_sends.iter().map(|(send, after)| Loser {
-            price: send.price(),
-            cents: self.lacks(send),
-            after: *after,
-            role: role(send),
-        }));
-        let promising = sends.iter().filter(|send| !matches!(role(send), Role::RepaysWinner(_) | Role::RepaysForeign));
-        let winners = Vec::from_iter(promising.map(|send| Promise {
-            price: send.price(),
-            seq: if send.account == account { send.seq } else { u32::MAX },
-            cents: send.amount.cents(),
-            repays: send.repays().is_some(),
-        }));
-
-        let (forks, assessments) = (lost::forks(&losers), lost::assess(&losers, &winners));
-        for (index, &(send, _)) in lost_sends.iter().enumerate() {
-            let Assessment { owed, retry } = assessments[index];
-            let retry = retry.and_then(|seq| lattice.winner(account, seq));
-            book.retries.extend(retry);
-            let mut unrepaid = 0;
-            if let Role::Ordinary(repaid) = losers[index].role {
-                unrepaid = self.lacks(&send).saturating_sub(repaid);
-                let at_price = book.lost_by_price.entry(send.price()).or_default();
-                *at_price = at_price.saturating_add(owed);
-            }
-            book.lost.push(LostSend { send, fork: forks[index], unrepaid, owed, retry });
+    fn add_lost(&self, book: &mut Book, account: Acct, losers: &[(Send, After)], sends: &[Send]) {
+        let has_discharge = sends.iter().any(|send| matches!(send.purpose, Some(Purpose::Discharges(_))));
+        let orders = if has_discharge { Some(self.orders_among(account, losers, sends)) } else { None };
+        // The agency's name says which order a send is for, so it needs no discharge.
+        let named = sends.iter().filter(|send| send.has_name());
+        let named = BTreeMap::from_iter(named.map(|send| ((send.price(), send.seq), send.at)));
+        let mut forks = Vec::with_capacity(losers.len());
+        for &(send, after) in losers {
+            let fork = match after {
+                After::Loser(index) => forks[index],
+                After::Fork(seq) => seq,
+            };
+            forks.push(fork);
+            let discharged_for = if send.has_name() {
+                named.range((send.price(), fork)..=(send.price(), u32::MAX)).next().map(|(_, at)| *at)
+            } else {
+                let rival = orders.as_ref().and_then(|orders| orders.discharged_for(&self.lattice.id(send.at)));
+                rival.and_then(|it| self.find(&it.send).or_else(|| self.lattice.winner(account, it.paid_from)))
+            };
+            let lacks = if send.repays().is_some() { 0 } else { self.lacks(&send) };
+            let unrepaid = lacks.saturating_sub(book.repaid(send.at));
+            book.retries.extend(discharged_for);
+            book.lost_index.insert(send.at, book.lost.len());
+            book.lost.push(LostSend { send, unrepaid, discharged_for });
         }
+    }
+
+    /// The orders that an account's lost sends may have been for.
+    pub fn paid_orders(&self, account: Acct) -> PaidOrders {
+        if self.lattice.losers_of(account) > self.most_losers {
+            return PaidOrders::default();
+        }
+        let losers = self.lost_sends(account);
+        let Some(fork) = lost::first_fork(&losers) else { return PaidOrders::default() };
+        let sends = Vec::from_iter(self.winners_from(account, fork).filter_map(|at| self.send(at)));
+        self.orders_among(account, &losers, &sends)
+    }
+
+    fn orders_among(&self, account: Acct, losers: &[(Send, After)], sends: &[Send]) -> PaidOrders {
+        // An id may have to be hashed again, so the winners that cannot matter are left out.
+        let payees = BTreeSet::from_iter(losers.iter().map(|(send, _)| send.to).chain([account]));
+        let winners = sends.iter().filter(|send| send.account == account && payees.contains(&send.to));
+        let winners = Vec::from_iter(winners.filter(|send| !send.has_name()).map(|send| self.with_ids(send)));
+        let losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.with_ids(send), *after)));
+        PaidOrders::new(&losers, &winners, |named| self.find(named).is_none())
     }
 
     fn add_shortfalls(&self, book: &mut Book, account: Acct, sends: &[Send]) {
@@ -230,11 +223,10 @@ impl<S: BlockStore> Debts<'_, S> {
 impl<S: BlockStore> Debts<'_, S> {
     /// All that is still owed for the order of a send that moved too little. It may exceed the amount.
     pub(super) fn outstanding(&self, failed: &Send) -> u64 {
-        let (book, failed) = (self.book(failed.account), &self.original(failed));
-        let own = match book.loser(failed.at) {
-            Some(loser) if loser.is_duplicate() => book.lost_by_price[&failed.price()],
-            _ => book.owed_for(failed),
-        };
+        let (book, original) = (self.book(failed.account), self.original(failed));
+        // What a retry lacks is among the bounced stand-ins.
+        let is_retry = original.at != failed.at && !self.has_lost(&original);
+        let own = if is_retry { 0 } else { book.owed_for(&original) };
         total([own, self.bounced_for(failed), self.unpaid_forfeit(&book, failed)])
     }
 

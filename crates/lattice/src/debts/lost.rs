@@ -1,26 +1,27 @@
-//! What one account owes for its lost sends. A full node and a light wallet both work that out here.
+//! Which of an account's lost sends are discharged. A full node and a light wallet both work that out here.
 //!
-//! What a branch has *promised* at a price is the sum of its ordinary sends, and of its repayments of the account's other
-//! branches. At each price the account owes the most that any branch has promised, less what its winners have. So a retry
-//! cancels the loser that it looks like, and a lost repayment is no new debt.
-//!
-//! Only this module compares ordinary sends by price. It names each loser's retry, and the other modules go by that.
+//! A lost send is owed until a winner names it: a repayment, or a [`Discharge`], which says that another winner has paid the
+//! same order. Only the payer can know that. This module checks that it is possible.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-/// A lost send.
-pub struct Loser<Price> {
-    /// Its payee, and its face amount or name.
-    pub price: Price,
+use crate::{Address, Amount, BlockId, Discharge, Purpose};
+
+/// One of the account's sends.
+#[derive(Debug, Clone, Copy)]
+pub struct Sent {
+    /// Its id.
+    pub id: BlockId,
+    /// Its payee.
+    pub to: Address,
     /// Its amount.
-    pub cents: u64,
-    /// What comes before it on its branch.
-    pub after: After,
-    /// Whether it repays anything.
-    pub role: Role,
+    pub amount: Amount,
+    /// What it is for, unless it is an ordinary send.
+    pub purpose: Option<Purpose>,
 }
 
-/// See [`Loser::after`].
+/// What comes before a lost send on its branch.
 #[derive(Clone, Copy)]
 pub enum After {
     /// The loser with this index, which is the lower one, is the last send before it.
@@ -29,205 +30,186 @@ pub enum After {
     Fork(u32),
 }
 
-/// See [`Loser::role`].
-#[derive(Clone, Copy)]
-pub enum Role {
-    /// It is an ordinary send, of which winners have signed to repay so many cents.
-    Ordinary(u64),
-    /// It repays the loser with this index.
-    RepaysLoser(usize),
-    /// It repays the winner with this sequence number.
-    RepaysWinner(u32),
-    /// It repays some other id in its own account.
-    RepaysUnknown,
-    /// It repays a send of another account, or names a block that is no send.
-    RepaysForeign,
+/// A paid order with the payee and amount of a loser, which that loser's branch did not know to be paid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rival {
+    /// The send that bears the order: an ordinary winner, or a loser that winners repay.
+    pub send: BlockId,
+    /// The sequence number of the first winner that pays it.
+    pub paid_from: u32,
+    /// Whether another send on the loser's branch was for it. No wallet signs one order twice on one branch.
+    pub is_taken: bool,
 }
 
-/// What one winner has promised. An heir's repayment comes after every winner.
-pub struct Promise<Price> {
-    /// Its payee, and its face amount or name.
-    pub price: Price,
-    /// Its sequence number.
-    pub seq: u32,
-    /// Its amount.
-    pub cents: u64,
-    /// Whether it is a repayment.
-    pub repays: bool,
+/// The orders that an account's winners pay, and the lost sends that were for each.
+#[derive(Debug, Clone, Default)]
+pub struct PaidOrders {
+    losers: BTreeMap<BlockId, Loser>,
+    /// In order of [`Order::paid_from`].
+    orders: BTreeMap<Terms, Vec<Order>>,
 }
 
-/// How one loser stands.
-#[derive(Clone, Copy, Default)]
-pub struct Assessment {
-    /// The cents that are owed for it.
-    pub owed: u64,
-    /// The sequence number of the winner that is taken for its retry.
-    pub retry: Option<u32>,
-}
+/// A payee and an amount.
+type Terms = (Address, Amount);
 
-/// For each loser, the sequence number at which its branch leaves the winners.
-pub fn forks<Price>(losers: &[Loser<Price>]) -> Vec<u32> {
-    let mut forks = Vec::with_capacity(losers.len());
-    for loser in losers {
-        forks.push(match loser.after {
-            After::Loser(index) => forks[index],
-            After::Fork(seq) => seq,
-        });
-    }
-    forks
-}
-
-/// How each loser stands. The losers are in order of sequence number and hash. The winners are in order too, and those
-/// before the earliest fork may be left out.
-pub fn assess<Price: Ord + Copy>(losers: &[Loser<Price>], winners: &[Promise<Price>]) -> Vec<Assessment> {
-    let forks = forks(losers);
-    let branches = Branches { losers, links: links(losers, &forks), forks, totals: WinnerTotals::new(winners) };
-    let owed = branches.owed();
-    let retries = branches.retries(winners, &owed);
-    owed.into_iter().zip(retries).map(|(owed, retry)| Assessment { owed, retry }).collect()
-}
-
-struct Branches<'a, Price> {
-    losers: &'a [Loser<Price>],
-    forks: Vec<u32>,
-    links: Vec<Link>,
-    totals: WinnerTotals<Price>,
-}
-
-/// One loser among the sends at its price on its branch.
-#[derive(Clone, Copy, Default)]
-struct Link {
-    /// The one before it.
-    previous: Option<usize>,
-    /// The loser whose order it was to pay: itself, or the one on another branch that it repays.
+/// A lost ordinary send.
+#[derive(Debug, Clone)]
+struct Loser {
+    terms: Terms,
+    /// The sequence number at which its branch leaves the winners.
+    fork: u32,
+    /// It and its descendants, numbered depth first. Two losers are on one branch if these overlap.
+    subtree: Range<usize>,
+    /// Its order's index among those with its terms, if that is paid.
     order: Option<usize>,
-    /// What the branch has promised at that price, up to and including it.
-    promised: u128,
 }
 
-impl<Price> Loser<Price> {
-    fn unrepaid(&self) -> u64 {
-        if let Role::Ordinary(repaid) = self.role { self.cents.saturating_sub(repaid) } else { 0 }
-    }
+#[derive(Debug, Clone)]
+struct Order {
+    /// See [`Rival::send`].
+    send: BlockId,
+    /// See [`Rival::paid_from`].
+    paid_from: u32,
+    /// The start and the end of the [`Loser::subtree`] of each loser that was for it.
+    subtrees: BTreeMap<usize, usize>,
 }
 
-impl<Price: Ord + Copy> Branches<'_, Price> {
-    /// The debt at each price goes first to the orders of the branch that is owed the most.
-    fn owed(&self) -> Vec<u64> {
-        let (mut unpaid, mut tips) = (BTreeMap::<Price, u128>::new(), BTreeMap::new());
-        for (index, loser) in self.losers.iter().enumerate() {
-            let cents = self.links[index].promised.saturating_sub(self.totals.since(loser.price, self.forks[index]));
-            let most = unpaid.entry(loser.price).or_default();
-            if cents > *most {
-                *most = cents;
-                tips.insert(loser.price, index);
-            }
-        }
-        let branch = |tip| std::iter::successors(Some(tip), |index: &usize| self.links[*index].previous);
-        let first = BTreeSet::from_iter(tips.into_values().flat_map(branch).filter_map(|it| self.links[it].order));
-        let others = (0..self.losers.len()).filter(|index| !first.contains(index));
-
-        let mut owed = vec![0; self.losers.len()];
-        for index in first.iter().copied().chain(others) {
-            let loser = &self.losers[index];
-            let left = unpaid.entry(loser.price).or_default();
-            owed[index] = u64::try_from(*left).unwrap_or(u64::MAX).min(loser.unrepaid());
-            *left -= u128::from(owed[index]);
-        }
-        owed
-    }
-
-    /// The losers of a branch that are neither repaid nor owed take the ordinary winners since its fork, one each and in
-    /// order. A winner that comes after all the branch's promises were kept is a new purchase.
-    fn retries(&self, winners: &[Promise<Price>], owed: &[u64]) -> Vec<Option<u32>> {
-        let (mut ordinary, mut most_promised) = (BTreeMap::<Price, Vec<_>>::new(), BTreeMap::<_, u128>::new());
-        for winner in winners.iter().filter(|winner| !winner.repays) {
-            ordinary.entry(winner.price).or_default().push(winner);
-        }
-        for (index, loser) in self.losers.iter().enumerate() {
-            let most = most_promised.entry((loser.price, self.forks[index])).or_default();
-            *most = self.links[index].promised.max(*most);
-        }
-
-        let cancelled = |index: usize| self.losers[index].unrepaid() - owed[index];
-        let (mut retries, mut cancelled_on_branch) = (vec![None; self.losers.len()], Vec::<u64>::new());
-        for (index, loser) in self.losers.iter().enumerate() {
-            let (Link { previous, order, .. }, price, fork) = (self.links[index], loser.price, self.forks[index]);
-            let earlier = previous.map_or(0, |previous| cancelled_on_branch[previous]);
-            cancelled_on_branch.push(earlier.saturating_add(order.map_or(0, cancelled).min(loser.cents)));
-            if cancelled(index) == 0 {
-                continue;
-            }
-            let Some(alike) = ordinary.get(&price) else { continue };
-            let rivals = &alike[alike.partition_point(|winner| winner.seq < fork)..];
-            let taken = usize::try_from(earlier / alike[0].cents).unwrap_or(usize::MAX);
-            let Some(rival) = rivals.get(taken) else { continue };
-            let paid_before = self.totals.since(price, fork) - self.totals.since(price, rival.seq);
-            if paid_before < most_promised[&(price, fork)] {
-                retries[index] = Some(rival.seq);
-            }
-        }
-        retries
+impl Order {
+    fn as_rival_of(&self, loser: &Loser) -> Rival {
+        let last_before_end = self.subtrees.range(..loser.subtree.end).next_back();
+        let is_taken = last_before_end.is_some_and(|(_, end)| *end > loser.subtree.start);
+        Rival { send: self.send, paid_from: self.paid_from, is_taken }
     }
 }
 
-/// Walks the tree of losers depth first, so that branches which share a trunk do not each read it.
-fn links<Price: Ord + Copy>(losers: &[Loser<Price>], forks: &[u32]) -> Vec<Link> {
-    enum Step {
-        Enter(usize),
-        Leave(usize),
+impl PaidOrders {
+    /// Both lists are in order of sequence number, and the winners before the earliest fork may be left out.
+    /// `is_unknown` says whether nothing is held of an id that a repayment names.
+    pub fn new(losers: &[(Sent, After)], winners: &[Sent], is_unknown: impl Fn(&BlockId) -> bool) -> Self {
+        let mut paid = Self { losers: place(losers), orders: BTreeMap::new() };
+        for winner in winners {
+            match winner.purpose {
+                None => paid.add_order(winner.id, (winner.to, winner.amount), winner.id.seq),
+                Some(Purpose::Repays { send, face }) => {
+                    let is_new_order = match paid.losers.get(&send) {
+                        Some(loser) => loser.order.is_none() && loser.terms == (winner.to, face),
+                        // Nothing here would owe the rest of a part.
+                        None => send.account == winner.id.account && winner.amount == face && is_unknown(&send),
+                    };
+                    if is_new_order {
+                        paid.add_order(send, (winner.to, face), winner.id.seq);
+                    }
+                }
+                Some(Purpose::Name(_) | Purpose::Discharges(_)) => {}
+            }
+        }
+        for winner in winners {
+            if let Some(Purpose::Discharges(discharge)) = winner.purpose
+                && discharge.retry < winner.id.seq
+            {
+                paid.discharge(discharge);
+            }
+        }
+        paid
     }
-    let (mut steps, mut children) = (Vec::new(), vec![Vec::new(); losers.len()]);
-    for (index, loser) in losers.iter().enumerate() {
-        match loser.after {
-            After::Loser(parent) => children[parent].push(index),
-            After::Fork(_) => steps.push(Step::Enter(index)),
+
+    /// The order for which a loser is discharged, if it is.
+    pub fn discharged_for(&self, send: &BlockId) -> Option<Rival> {
+        let loser = self.losers.get(send)?;
+        let order = self.orders.get(&loser.terms)?.get(loser.order?)?;
+        if order.send == *send { None } else { Some(order.as_rival_of(loser)) }
+    }
+
+    /// The orders that a loser may have been for, earliest first.
+    pub fn rivals(&self, send: &BlockId) -> impl Iterator<Item = Rival> {
+        self.losers.get(send).into_iter().flat_map(|loser| {
+            let orders = self.orders.get(&loser.terms).map_or(&[][..], Vec::as_slice);
+            let since_fork = &orders[orders.partition_point(|order| order.paid_from < loser.fork)..];
+            since_fork.iter().map(|order| order.as_rival_of(loser))
+        })
+    }
+
+    /// Takes in a discharge, unless it cannot be true. A repayment of the loser overrides it.
+    pub fn discharge(&mut self, Discharge { loser: send, retry }: Discharge) {
+        let Some(loser) = self.losers.get(&send) else { return };
+        let Some(orders) = self.orders.get(&loser.terms) else { return };
+        if let Ok(index) = orders.binary_search_by_key(&retry, |order| order.paid_from) {
+            self.try_assign(&send, index);
         }
     }
 
-    let (mut links, mut is_on_branch) = (vec![Link::default(); losers.len()], vec![false; losers.len()]);
-    let mut latest = BTreeMap::<Price, Option<usize>>::new();
-    while let Some(step) = steps.pop() {
-        match step {
-            Step::Enter(index) => {
-                let Loser { price, cents, role, .. } = losers[index];
-                let order = match role {
-                    Role::Ordinary(_) | Role::RepaysUnknown => Some(index),
-                    Role::RepaysLoser(named) if !is_on_branch[named] => Some(named),
-                    Role::RepaysWinner(seq) if seq >= forks[index] => Some(index),
-                    Role::RepaysLoser(_) | Role::RepaysWinner(_) | Role::RepaysForeign => None,
-                };
-                let previous = latest.insert(price, Some(index)).flatten();
-                let earlier = previous.map_or(0, |previous| links[previous].promised);
-                let promised = earlier + if order.is_some() { u128::from(cents) } else { 0 };
-                links[index] = Link { previous, order, promised };
-                is_on_branch[index] = true;
-                steps.push(Step::Leave(index));
-                steps.extend(children[index].iter().copied().map(Step::Enter));
-            }
-            Step::Leave(index) => {
-                is_on_branch[index] = false;
-                latest.insert(losers[index].price, links[index].previous);
-            }
+    /// Takes a loser for the first order that it may have been for. If there is none, it says so, and takes the loser for an
+    /// order that will be paid. That is the most that a payer who can no longer sign could have discharged.
+    pub(super) fn presume_retried(&mut self, send: &BlockId) -> bool {
+        let Some(loser) = self.losers.get(send) else { return false };
+        let may_be = |order: &Order| order.paid_from >= loser.fork && !order.as_rival_of(loser).is_taken;
+        match self.orders.get(&loser.terms).and_then(|orders| orders.iter().position(may_be)) {
+            Some(index) => self.try_assign(send, index),
+            None => self.presume_repaid(send),
+        }
+        self.discharged_for(send).is_some()
+    }
+
+    /// Takes a loser for an order that somebody pays after all the winners.
+    pub(super) fn presume_repaid(&mut self, send: &BlockId) {
+        if let Some(Loser { terms, order: None, .. }) = self.losers.get(send) {
+            self.add_order(*send, *terms, u32::MAX);
         }
     }
-    links
+
+    fn add_order(&mut self, send: BlockId, terms: Terms, paid_from: u32) {
+        let orders = self.orders.entry(terms).or_default();
+        orders.push(Order { send, paid_from, subtrees: BTreeMap::new() });
+        let index = orders.len() - 1;
+        if let Some(loser) = self.losers.get_mut(&send) {
+            loser.assign(orders, index);
+        }
+    }
+
+    fn try_assign(&mut self, send: &BlockId, index: usize) {
+        let Some(loser) = self.losers.get_mut(send) else { return };
+        let Some(orders) = self.orders.get_mut(&loser.terms) else { return };
+        let rival = orders[index].as_rival_of(loser);
+        if loser.order.is_none() && rival.paid_from >= loser.fork && !rival.is_taken {
+            loser.assign(orders, index);
+        }
+    }
 }
 
-/// By price and sequence number, what the winners from there on have promised.
-struct WinnerTotals<Price>(BTreeMap<(Price, u32), u128>);
+impl Loser {
+    fn assign(&mut self, orders: &mut [Order], index: usize) {
+        self.order = Some(index);
+        orders[index].subtrees.insert(self.subtree.start, self.subtree.end);
+    }
+}
 
-impl<Price: Ord + Copy> WinnerTotals<Price> {
-    fn new(winners: &[Promise<Price>]) -> Self {
-        let mut totals = Self(BTreeMap::new());
-        for winner in winners.iter().rev() {
-            let cents = totals.since(winner.price, winner.seq) + u128::from(winner.cents);
-            totals.0.insert((winner.price, winner.seq), cents);
+/// Finds each ordinary loser's place in the tree of losers, without walking any branch.
+fn place(sends: &[(Sent, After)]) -> BTreeMap<BlockId, Loser> {
+    let mut sizes = vec![1; sends.len()];
+    for (index, (_, after)) in sends.iter().enumerate().rev() {
+        if let After::Loser(parent) = *after {
+            sizes[parent] += sizes[index];
         }
-        totals
     }
+    // For each send so far, its fork and the first number that none of its children has taken.
+    let mut placed = Vec::<(u32, usize)>::new();
+    let (mut losers, mut next_branch) = (BTreeMap::new(), 0);
+    for ((sent, after), size) in sends.iter().zip(sizes) {
+        let (fork, next) = match *after {
+            After::Loser(parent) => (placed[parent].0, &mut placed[parent].1),
+            After::Fork(seq) => (seq, &mut next_branch),
+        };
+        let subtree = *next..*next + size;
+        *next = subtree.end;
+        placed.push((fork, subtree.start + 1));
+        if sent.purpose.is_none() {
+            losers.insert(sent.id, Loser { terms: (sent.to, sent.amount), fork, subtree, order: None });
+        }
+    }
+    losers
+}
 
-    fn since(&self, price: Price, seq: u32) -> u128 {
-        self.0.range((price, seq)..=(price, u32::MAX)).next().map_or(0, |(_, cents)| *cents)
-    }
+/// The sequence number of the earliest fork.
+pub fn first_fork<Send>(losers: &[(Send, After)]) -> Option<u32> {
+    losers.iter().filter_map(|(_, after)| if let After::Fork(seq) = after { Some(*seq) } else { None }).min()
 }

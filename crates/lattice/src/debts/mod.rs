@@ -6,8 +6,8 @@
 //!
 //! | Module | Works out |
 //! |---|---|
-//! | `sends` | a send's price, and whether it makes another send good |
-//! | [`lost`] | what is owed for lost sends. Light wallets use it too. |
+//! | `sends` | what a send lacks, and whether it makes another send good |
+//! | [`lost`] | which lost sends are discharged. Light wallets use it too. |
 //! | `book` | one account's lost and short debts |
 //! | `excuses` | how much of a short debt is excused |
 //! | `heirs` | what an heir owes for a closed account |
@@ -25,7 +25,7 @@ mod set_aside;
 mod write_off;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use book::Book;
@@ -86,7 +86,7 @@ pub struct Liability {
 /// See [`Liability::kind`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LiabilityKind {
-    /// Her own lost send. It is optional as far as a rival at the same price is taken for its retry.
+    /// Her own lost send. It is optional if it is discharged, or her wallet cannot tell whether it was retried.
     Lost,
     /// Her own short send. It is optional as far as it is excused.
     Short,
@@ -166,8 +166,19 @@ impl<'a, S: BlockStore> Debts<'a, S> {
     /// What an account owes for its lost sends. The agency's named sends are left out: it signs those again.
     pub fn lost(&self, account: Acct) -> Vec<Debt> {
         let book = self.book(account);
-        let owed = book.lost.iter().filter(|loser| loser.owed > 0 && !loser.send.has_name());
-        owed.map(|loser| loser.send.debt(loser.owed)).collect()
+        let owed = book.lost.iter().filter(|loser| loser.owed() > 0 && !loser.send.has_name());
+        owed.map(|loser| loser.send.debt(loser.owed())).collect()
+    }
+
+    /// The part of [`Debts::lost`] that is owed even if all that may be retries are. A closed account can sign no discharge,
+    /// so only this is paid for it without a person's decision.
+    pub fn surely_lost(&self, account: Acct) -> Vec<Debt> {
+        let (mut debts, mut orders) = (self.lost(account), self.paid_orders(account));
+        for loser in self.book(account).lost.iter().filter(|loser| self.repaid(loser.send.at) > 0) {
+            orders.presume_repaid(&self.lattice.id(loser.send.at));
+        }
+        debts.retain(|debt| !orders.presume_retried(&self.lattice.id(debt.send)));
+        debts
     }
 
     /// What it owes for the short sends that neither a flip nor the lien can change. Only these may be topped up.
@@ -190,7 +201,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         debts
     }
 
-    /// All that an account's wallet pays unasked.
+    /// All that an account must pay or discharge now.
     pub fn due(&self, account: Acct) -> Vec<Debt> {
         [self.lost(account), self.due_short(account), self.inherited(account)].concat()
     }
@@ -261,7 +272,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
             liabilities.push(Liability { send, to, face: most.face, kind, due, optional: most.cents - due, signed });
         };
         for loser in book.lost.iter().filter(|loser| loser.unrepaid > 0 && !loser.send.has_name()) {
-            add(LiabilityKind::Lost, loser.send.debt(loser.unrepaid), loser.owed);
+            add(LiabilityKind::Lost, loser.send.debt(loser.unrepaid), loser.owed());
         }
         let due = self.due_short(account).into_iter().chain(inherited);
         let due = BTreeMap::from_iter(due.map(|debt| (debt.send, debt.cents)));
@@ -273,7 +284,8 @@ impl<'a, S: BlockStore> Debts<'a, S> {
             for debt in self.short(closed) {
                 add(LiabilityKind::InheritedShort, debt, due_of(&debt));
             }
-            for debt in self.lost(closed) {
+            let sure = BTreeSet::from_iter(self.surely_lost(closed).iter().map(|debt| debt.send));
+            for debt in self.lost(closed).into_iter().filter(|debt| sure.contains(&debt.send) || due_of(debt) > 0) {
                 let kind = if due_of(&debt) > 0 { LiabilityKind::InheritedShort } else { LiabilityKind::InheritedLost };
                 add(kind, debt, due_of(&debt));
             }

@@ -1,5 +1,6 @@
-//! Sends as debts see them: each one's price, and which other send it makes good.
+//! Sends as debts see them: what each lacks, and which other send it makes good.
 
+use super::lost::Sent;
 use super::{Debt, Debts};
 use crate::{Acct, Amount, BlockId, BlockStore, Hash, LocalBody, Network, Purpose, Ref, Verdict};
 
@@ -21,7 +22,7 @@ pub(super) struct Send {
     pub purpose: Option<Purpose>,
 }
 
-/// All that a retry shares with its original.
+/// What a send must share with one that it names, in order to make that good.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Price {
     Face(Acct, Amount),
@@ -57,6 +58,7 @@ pub fn is_forfeit_payout(purpose: &Purpose) -> bool {
 pub(crate) fn debtor_prefix(purpose: &Purpose) -> Option<u64> {
     match purpose {
         Purpose::Repays { send, .. } => Some(send.account.prefix()),
+        Purpose::Discharges(_) => None,
         Purpose::Name(name) => {
             let rest = name.0.strip_prefix(&FORFEIT_TAG).or(name.0.strip_prefix(&REIMBURSEMENT_TAG))?;
             Some(u64::from_be_bytes(*rest.first_chunk()?))
@@ -111,6 +113,11 @@ impl<S: BlockStore> Debts<'_, S> {
             return None;
         }
         Some(Send { at, account: fields.account, seq: fields.seq, to, amount, purpose: self.lattice.purpose(at) })
+    }
+
+    pub(super) fn with_ids(&self, send: &Send) -> Sent {
+        let (id, to) = (self.lattice.id(send.at), self.lattice.address(send.to));
+        Sent { id, to, amount: send.amount, purpose: send.purpose }
     }
 
     pub(super) fn sees(&self, at: Ref) -> bool {
@@ -178,29 +185,18 @@ impl<S: BlockStore> Debts<'_, S> {
             let name = || forfeit_name(self.lattice.network(), &self.lattice.id(failed.at));
             return winner.is_forfeit_payout() && winner.purpose == Some(Purpose::Name(name()));
         }
-        let failed = self.original(failed);
-        if chain[1..].iter().any(|named| named.at == failed.at) {
-            return true;
-        }
-        let book = self.book(failed.account);
-        let Some(loser) = book.loser(failed.at) else { return false };
-        if loser.is_duplicate() {
-            let is_since_fork = winner.account != failed.account || winner.seq >= loser.fork;
-            let repays_account = chain
-                .iter()
-                .filter_map(Send::repays)
-                .any(|named| named.account == self.lattice.address(failed.account));
-            return is_since_fork && repays_account;
-        }
-        chain.iter().any(|send| Some(send.at) == loser.retry)
+        let original = self.original(failed);
+        winner.at != failed.at && chain.iter().any(|send| send.at == original.at)
     }
 
-    /// The loser that a lost repayment was to repay. Any other send stands for itself.
+    /// The send that bears another's order: past a lost repayment, and then past a discharge.
     pub(super) fn original(&self, send: &Send) -> Send {
         let is_original = |named: &Send| named.account == send.account && named.price() == send.price();
-        match self.named_by(send) {
+        let send = match self.named_by(send) {
             Some(named) if self.has_lost(send) && self.has_lost(&named) && is_original(&named) => named,
             _ => *send,
-        }
+        };
+        let bearer = self.book(send.account).loser(send.at).and_then(|loser| loser.discharged_for);
+        bearer.and_then(|at| self.send(at)).unwrap_or(send)
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use kestrel_lattice::debts::{Debt, Debts, forfeit_name};
 use kestrel_lattice::fixture::{Fixture, mint};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryStore, Purpose};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Discharge, Hash, Lattice, MemoryStore, Purpose};
 
 /// `KESTREL_DEBT_SEEDS` asks for another number.
 const SEEDS: &str = "40";
@@ -47,6 +47,9 @@ impl Economy {
         let body = match kind {
             "open" => self.open(account).body,
             "mint" => mint(cents.parse().unwrap()),
+            "send" if words[6] == "discharges" => {
+                Body::discharge(Discharge { loser: self.id(words[7]), retry: words[8].parse().unwrap() })
+            }
             "send" => Body::Send {
                 to: self.open(to).account,
                 amount: amount(cents),
@@ -94,6 +97,7 @@ impl Economy {
         let debts = Debts::new(lattice);
         match question {
             "lost" => listed(debts.lost(account)),
+            "surely_lost" => listed(debts.surely_lost(account)),
             "short" => listed(debts.short(account)),
             "due_short" => listed(debts.due_short(account)),
             "inherited" => listed(debts.inherited(account)),
@@ -164,6 +168,11 @@ fn debts_agree_with_the_model_on_the_directed_cases() {
 #[test]
 fn debts_agree_with_the_model_on_honest_economies() {
     assert!(compare(&["honest", "0", &seeds()])["lost"] > 0);
+}
+
+#[test]
+fn debts_agree_with_the_model_on_few_prices_and_many_restores() {
+    assert!(compare(&["restores", "0", &seeds()])["lost"] > 0);
 }
 
 #[test]

@@ -180,12 +180,12 @@ fn each_loser_is_read_once_and_too_many_are_not_read_at_all() {
 
     grow(&mut town, MOST_LOSERS / 2);
     let debts = Debts::new(&town.lattice);
-    assert_eq!(debts.arrears(cheat), u64::from(MOST_LOSERS / 2) + 2);
+    assert_eq!(debts.arrears(cheat), 3 * u64::from(MOST_LOSERS / 2));
     assert_eq!(debts.reads(), u64::from(MOST_LOSERS) + 1);
 
     grow(&mut town, 1);
     let debts = Debts::new(&town.lattice);
     assert!(debts.is_in_arrears(cheat));
     assert_eq!(debts.reads(), 0);
-    assert_eq!(debts.unbounded().arrears(cheat), u64::from(MOST_LOSERS / 2) + 3);
+    assert_eq!(debts.unbounded().arrears(cheat), 3 * u64::from(MOST_LOSERS / 2 + 1));
 }

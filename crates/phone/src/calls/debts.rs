@@ -26,17 +26,26 @@ pub struct Debt {
     /// The cents that the wallet pays by itself as soon as it has the money.
     pub due: u64,
     /// The further cents that it pays only if the owner says so. Of a `short` payment these are excused, until the owner is
-    /// repaid. Of a `lost` one, they are owed only if a rival payment with the same payee and amount was a second purchase,
-    /// and no retry. An `inherited-lost` one is owed only if the owner made it, and not a thief.
+    /// repaid. Of a `lost` one, the wallet cannot tell whether it was retried, and the owner is in arrears until she pays or
+    /// declines it. An `inherited-lost` one is owed only if the owner made it, and not a thief.
     pub optional: u64,
+    /// For a `lost` one, how many payments of its amount have gone through to that payee since the account forked,
+    /// repayments included. She should pay it only if she has made more such purchases than that.
+    pub paid_alike: usize,
 }
 
 impl Phone {
     /// The owner's debts, in the order in which they are paid.
     pub async fn debts(&self) -> Result<Vec<Debt>, Error> {
-        let debt =
-            |&Liability { send, to, kind, due, optional, .. }: &Liability| Debt { id: send, to, kind, due, optional };
         let debts = self.look(move |view| {
+            let debt = |&Liability { send, to, kind, due, optional, .. }: &Liability| Debt {
+                id: send,
+                to,
+                kind,
+                due,
+                optional,
+                paid_alike: view.page.paid_alike(&send),
+            };
             if view.has_compared() { Ok(view.page.debts().map(debt).collect()) } else { Err(Error::NotCaughtUp) }
         });
         debts.await?

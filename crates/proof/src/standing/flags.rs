@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::Debts;
-use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, Ref, Verdict};
 
 use super::{Conflict, Finding, Flag, Standings};
 
@@ -63,7 +63,19 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         })
     }
 
-    /// The same for the account of one block. A block that the lattice lacks may be on the ledger's branch, even if the
+    /// An account's standing. Its provisional money can be risky though that is good, if its head here is behind the ledger's.
+    pub fn standing_of(&self, address: &Address) -> Option<Flag> {
+        let Some(account) = self.lattice.account(address) else { return self.standings.flag(address) };
+        match self.standings.finding(address) {
+            Some(finding) if !finding.is_forked && self.lattice.winner(account, finding.head.seq).is_none() => {
+                let heard = self.heard(account);
+                self.unless_agency(account, heard.max(self.shown(account, heard)))
+            }
+            _ => self.of(account),
+        }
+    }
+
+    /// [`Flags::of`] for the account of one block. A block that the lattice lacks may be on the ledger's branch, even if the
     /// winners here are not.
     pub fn of_block(&self, id: &BlockId) -> Option<Flag> {
         let (lattice, account) = (self.lattice, self.lattice.account(&id.account)?);

@@ -19,9 +19,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         no_order_is_paid_twice(record, sends, findings);
     }
     if record.settled.is_some() {
-        for sends in by_terms.values() {
-            losers_are_repaid(record, sends, findings);
-        }
+        losers_are_repaid(record, findings);
     }
 }
 
@@ -69,19 +67,26 @@ fn no_order_is_paid_twice(record: &Record, sends: &[&Block], findings: &mut Find
     });
 }
 
-/// `sends` all have the same terms. Repayments, or a retry from after the fork, must add up to each loser's amount.
-fn losers_are_repaid(record: &Record, sends: &[&Block], findings: &mut Findings) {
-    let is_lost = |block: &&Block| block.verdict == Verdict::Lost;
-    for loser in sends.iter().copied().filter(is_lost).filter(|loser| loser.repays.is_none()) {
-        let is_honest = record.nodes.values().any(|node| node.address == loser.account && node.role != Role::Cheat);
-        if !is_honest || balance(record, &loser.account) == 0 {
-            continue;
+/// The lost purchases that no winner discharges, and that winners do not repay in full.
+pub(super) fn unpaid_losers(record: &Record) -> impl Iterator<Item = &Block> {
+    let mut settled = BTreeMap::<&str, i128>::new();
+    for winner in record.ledger.values().filter(|block| block.verdict != Verdict::Lost) {
+        if let Some(loser) = &winner.repays {
+            *settled.entry(loser).or_default() += winner.amount();
         }
-        let branch = std::iter::successors(Some(loser), |block| record.ledger.get(block.prev.as_ref()?));
-        let fork = branch.take_while(is_lost).last().map_or(loser.seq, |first| first.seq);
-        let later = sends.iter().filter(|send| !is_lost(send) && send.seq >= fork);
-        let is_repaid = later.map(|send| send.amount()).sum::<i128>() >= loser.amount();
-        findings.require(is_repaid, Promise::Debts, || format!("its payer has money, and has not repaid {loser:?}"));
+        settled.extend(winner.discharges().map(|loser| (loser, u64::MAX.into())));
+    }
+    let lost = record.ledger.values().filter(|block| (block.kind, block.verdict) == (Kind::Send, Verdict::Lost));
+    let purchases = lost.filter(|it| it.repays.is_none() && it.name.is_none() && it.to.as_ref() != Some(&it.account));
+    purchases.filter(move |loser| settled.get(loser.id.as_str()).is_none_or(|cents| *cents < loser.amount()))
+}
+
+fn losers_are_repaid(record: &Record, findings: &mut Findings) {
+    let is_honest =
+        |account: &str| record.nodes.values().any(|node| node.address == account && node.role != Role::Cheat);
+    for loser in unpaid_losers(record).filter(|loser| is_honest(&loser.account)) {
+        let has_money = balance(record, &loser.account) > 0;
+        findings.require(!has_money, Promise::Debts, || format!("its payer has money, and has not repaid {loser:?}"));
     }
 }
 

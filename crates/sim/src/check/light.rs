@@ -46,12 +46,13 @@ impl<'a> Gaps<'a> {
     }
 
     /// Whether this is a light wallet that may leave one of its owner's payments out of her history at this time.
+    /// No history lists a discharge.
     pub fn need_not_list(&self, node: &str, send: &Block, t: f64) -> bool {
         let (log, id) = (&self.record.nodes[node], send.id.as_str());
         let is_told =
             [false, true].iter().any(|&is_history| self.told.contains(&(node, id, is_history, log.disk_at(t))));
         let may_lack = self.is_in_no_leaf(log, id, t) || self.claimed_before.contains(id);
-        log.is_light && may_lack && !is_told
+        log.is_light && may_lack && !is_told || send.discharges().is_some()
     }
 
     /// A leaf lists neither the payments that a lost disk had settled, nor those that moved nothing.

@@ -51,7 +51,7 @@ impl<'a> Key<'a> {
 /// Repayments are left out, and are checked in [`super::debts`].
 fn new_sends(record: &Record) -> impl Iterator<Item = &Block> {
     let sends = record.ledger.values().filter(|block| block.kind == Kind::Send && block.repays.is_none());
-    sends.filter(|send| !record.before.contains_key(&send.id))
+    sends.filter(|send| send.discharges().is_none() && !record.before.contains_key(&send.id))
 }
 
 fn saved_is_kept(record: &Record, key: &Key, findings: &mut Findings) {

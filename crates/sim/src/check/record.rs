@@ -43,6 +43,8 @@ pub(crate) struct Block {
     pub repays: Option<String>,
     #[serde(default)]
     pub face: Option<u64>,
+    #[serde(default)]
+    pub name: Option<String>,
 }
 
 /// All that the rule says of a block.
@@ -240,6 +242,11 @@ impl Record {
 }
 
 impl Block {
+    /// The lost send that it discharges, if it is a discharge.
+    pub fn discharges(&self) -> Option<&str> {
+        Some(self.name.as_ref()?.strip_prefix("discharge:")?.split_once(':')?.0)
+    }
+
     pub fn amount(&self) -> i128 {
         self.amount.unwrap_or(0).into()
     }

@@ -11,16 +11,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
     let sends = || record.ledger.values().filter(|block| block.kind == Kind::Send);
     let with_rejections =
         BTreeSet::from_iter(sends().filter(|it| it.verdict != Verdict::Applied).map(|it| &it.account));
-    let (mut lost, mut paid) = (BTreeSet::new(), BTreeSet::new());
-    for send in sends().filter(|send| with_rejections.contains(&send.account)) {
-        let price = (&send.account, &send.to, send.face.or(send.amount));
-        if send.verdict != Verdict::Lost {
-            paid.insert(price);
-        } else if send.face.is_none() {
-            lost.insert(price);
-        }
-    }
-    let debtors = BTreeSet::from_iter(lost.difference(&paid).map(|(account, ..)| *account));
+    let debtors = BTreeSet::from_iter(super::debts::unpaid_losers(record).map(|loser| &loser.account));
     let with_role =
         |role| BTreeSet::from_iter(record.nodes.values().filter(|it| it.role == role).map(|it| &it.address));
     let owners = BTreeSet::from_iter(record.nodes.values().map(|node| &node.address));

@@ -3,7 +3,9 @@
 //! These are listed apart from the bodies, so an ordinary block costs the entropy coder nothing.
 
 use kestrel_coder::{Bit, Bodies, Coder, Entry, Number};
-use kestrel_lattice::{Address, Amount, BlockId, BlockStore, ClosingOrder, Hash, Lattice, Purpose, Signature};
+use kestrel_lattice::{
+    Address, Amount, BlockId, BlockStore, ClosingOrder, Discharge, Hash, Lattice, Purpose, Signature,
+};
 
 use super::Error;
 use super::format::bytes;
@@ -116,16 +118,21 @@ impl Model {
         order
     }
 
+    /// A discharge is coded as a repayment with a face of zero, and then its retry.
     fn repayment(&mut self, coder: &mut impl Coder, says: &Says) -> Result<Purpose, Error> {
-        let (mut send, face) = match says {
-            Says::Purpose(Purpose::Repays { send, face }) => (*send, face.cents()),
-            _ => (BlockId::FIRST, 0),
+        let (mut send, face, retry) = match says {
+            Says::Purpose(Purpose::Repays { send, face }) => (*send, face.cents(), 0),
+            Says::Purpose(Purpose::Discharges(discharge)) => (discharge.loser, 0, discharge.retry),
+            _ => (BlockId::FIRST, 0, 0),
         };
         bytes(coder, &mut send.account.0);
         send.seq = self.numbers.code(coder, send.seq.into()).try_into().map_err(|_| Error::Corrupt)?;
         bytes(coder, &mut send.hash.0);
-        let face = Amount::try_from(self.numbers.code(coder, face)).map_err(|_| Error::Corrupt)?;
-        Ok(Purpose::Repays { send, face })
+        if let Ok(face) = Amount::try_from(self.numbers.code(coder, face)) {
+            return Ok(Purpose::Repays { send, face });
+        }
+        let retry = self.numbers.code(coder, retry.into()).try_into().map_err(|_| Error::Corrupt)?;
+        Ok(Purpose::Discharges(Discharge { loser: send, retry }))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use kestrel_lattice::debts::lost::PaidOrders;
 use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS};
 use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 
@@ -12,7 +13,9 @@ use crate::Liabilities;
 pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, owner: Acct) -> Liabilities {
     let mut list = debts.liabilities(owner);
     let is_lost = |debt: &Liability| debt.kind == LiabilityKind::Lost;
+    let mut orders = PaidOrders::default();
     if list.iter().any(is_lost) {
+        orders = debts.paid_orders(owner);
         let signed = signed_losers(lattice, owner);
         list.retain(|debt| !is_lost(debt) || lattice.find(&debt.send).is_some_and(|at| signed.contains(&at)));
     }
@@ -23,7 +26,7 @@ pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>,
             list.push(Liability::unpayable(send, lattice.address(debt.to), debt.face));
         }
     }
-    Liabilities { list, held_back: debts.held_back(owner) }
+    Liabilities { list, held_back: debts.held_back(owner), orders }
 }
 
 /// See [`crate::View::debts_revision`]. Lost debts follow from her own blocks, and the others from anybody's.

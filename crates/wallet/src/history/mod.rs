@@ -182,7 +182,7 @@ impl History {
             if self.entries.contains_key(&number) {
                 continue;
             }
-            let Some(payment) = view.listed(number) else { continue };
+            let Some(payment) = view.listed(number).filter(|payment| !payment.is_discharge) else { continue };
             let direction = match payment.minute {
                 None => Direction::Mint,
                 Some(_) if payment.payer == owner => Direction::Out,

@@ -6,6 +6,7 @@ mod chain;
 mod named;
 mod neighbours;
 mod repaying;
+mod retries;
 mod sales;
 mod signing;
 
@@ -19,6 +20,7 @@ use self::batching::Batching;
 pub use self::batching::MOST_IN_BATCH;
 pub(crate) use self::batching::day_of;
 use self::repaying::OwnDebts;
+use self::retries::Retries;
 pub use self::sales::SalePaid;
 use self::sales::Sales;
 use crate::claims::Claims;
@@ -34,6 +36,7 @@ pub struct Owner {
     address: Address,
     orders: Orders,
     sales: Sales,
+    retries: Retries,
     comparison: Comparison,
     claims: Claims,
     batching: Batching,
@@ -83,6 +86,7 @@ impl Owner {
             key,
             orders: Orders::default(),
             sales: Sales::default(),
+            retries: Retries::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
             batching: Batching::default(),
@@ -169,6 +173,7 @@ impl Owner {
             }
             LogEntry::Asked(sale, amount) => _ = self.sales.asked.insert(sale, amount),
             LogEntry::ForSale(sale, send, amount) => self.sales.announced = Some((sale, send, amount)),
+            LogEntry::Tagging => self.retries.tagged_from = Some(self.first_tagged()),
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
@@ -177,7 +182,10 @@ impl Owner {
                 self.authorship.note_logged(id, None);
             }
             LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
-            LogEntry::Declined(send) => _ = self.debts.declined.insert(send),
+            LogEntry::Declined(send) => {
+                self.debts.declined.insert(send);
+                self.debts.invalidate();
+            }
             LogEntry::Batched(send) => _ = self.batching.accepted.insert(send),
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
@@ -210,6 +218,9 @@ impl Owner {
             prev = block.prev_id();
             let signature = Signed { signature: self.key.sign(Domain::Block, &id.hash), bls: None };
             entries.push(LogEntry::Signed { block, signature, request: None, recovered: None });
+        }
+        if self.retries.tagged_from.is_none() {
+            entries.push(LogEntry::Tagging);
         }
         entries.reverse();
         entries

@@ -31,12 +31,21 @@ pub(super) struct OwnDebts {
     unpaid_sales: BTreeMap<BlockId, u64>,
 }
 
+impl OwnDebts {
+    /// Has the next review work them out again.
+    pub fn invalidate(&mut self) {
+        self.as_of = None;
+    }
+}
+
 impl Owner {
     /// Works out her debts again, if they may have changed.
     pub fn review_debts(&mut self, view: &dyn View) {
         let revision = Some(view.debts_revision());
         if self.debts.as_of != revision {
-            (self.debts.liabilities, self.debts.as_of) = (view.liabilities(), revision);
+            let mut liabilities = view.liabilities();
+            self.retries.review = self.review_retries(&mut liabilities);
+            (self.debts.liabilities, self.debts.as_of) = (liabilities, revision);
             self.debts.reviewed_seq = self.last_logged.map_or(0, |last| last.seq);
         }
     }
@@ -51,7 +60,13 @@ impl Owner {
     /// What she owes or is to be asked about, as of the last review, in the order in which it is paid.
     pub fn debts(&self) -> impl Iterator<Item = &Liability> {
         let payable = self.debts.liabilities.list.iter().filter(|debt| debt.due + debt.optional > 0);
-        payable.filter(|debt| debt.owed() > 0 || !self.debts.declined.contains(&debt.send))
+        let is_answered = |send| self.debts.declined.contains(send) || self.retries.review.retried.contains(send);
+        payable.filter(move |debt| debt.owed() > 0 || !is_answered(&debt.send))
+    }
+
+    /// How many orders with a lost send's payee and amount she has paid or repaid since its fork, as of the last review.
+    pub fn paid_alike(&self, send: &BlockId) -> usize {
+        self.debts.liabilities.orders.rivals(send).count()
     }
 
     /// Her latest short send at an order's price that is still owed. It will be made good, so the order may pay twice.
@@ -61,12 +76,7 @@ impl Owner {
         short.filter(|debt| (debt.to, debt.face) == (order.to, order.amount)).map(|debt| debt.send).max()
     }
 
-    /// Proposes to repay so many cents of a lost send that she would be asked about, since it is shown to have had no retry.
-    pub fn repay_unretried(&self, view: &dyn View, debt: &Liability, cents: u64) -> Option<LogEntry> {
-        self.repay_due(view, &Liability { due: cents.min(debt.optional), ..*debt })
-    }
-
-    /// Tells her which lost payments to her have had no retry, and the cents that each lacks. Says whether that is news, in
+    /// Tells her which discharged payments to her have had no retry, and the cents that each lacks. Says whether that is news, in
     /// which case [`Owner::review_history`] is due.
     pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>) -> bool {
         if sales == self.debts.unpaid_sales {
@@ -94,7 +104,8 @@ impl Owner {
     pub fn repay_next(&mut self, view: &dyn View) -> Option<LogEntry> {
         // With no money nothing can be repaid or held back, and she may have any number of short sends to read.
         if self.debts.as_of != Some(view.debts_revision()) {
-            if view.balance().cents == 0 {
+            // A discharge needs no money.
+            if view.balance().cents == 0 && view.lost_sends().is_empty() {
                 return None;
             }
             self.review_debts(view);
@@ -134,10 +145,13 @@ impl Owner {
         }
         let money = self.history.money();
         let available = (money.balance - money.provisional).saturating_sub(self.held_back());
-        if amount.cents() > available {
-            return Err(Refusal::TooLittleFinal { available });
+        match Amount::try_from(amount.cents().min(available)) {
+            // Once part of a lost send is repaid, the rest is due.
+            Ok(part) if part == amount || debt.kind == LiabilityKind::Lost => {
+                Ok(self.repayment(view, head, debt, part))
+            }
+            _ => Err(Refusal::TooLittleFinal { available }),
         }
-        Ok(self.repayment(view, head, debt, amount))
     }
 
     /// The entry for her word that she owes nothing for a lost send that she was asked about.

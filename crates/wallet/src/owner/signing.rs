@@ -129,7 +129,7 @@ impl Owner {
         Ok(Block::after(&head, Body::send(order.to, order.amount, order.minute)))
     }
 
-    fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
+    pub(super) fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
         let judgement = view.payment(&source)?.shown();
         let recovered = if judgement.verdict == Verdict::Applied { None } else { Some(judgement.moved) };
         Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))

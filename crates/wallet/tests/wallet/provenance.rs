@@ -172,7 +172,7 @@ proptest! {
         let mut shared = Provenance::new(&town.lattice, Horizon::Checkpoint, 1000);
         for (send, moved) in expected.into_iter().rev() {
             let (funds, is_whole) = (shared.of(town.at(&send)), moved == town.lattice.moved(town.at(&send)));
-            prop_assert_eq!((funds.clean, funds.origin), (moved, if is_whole { Origin::Clean } else { Origin::Flagged(Flag::Conflict) }));
+            prop_assert_eq!((funds.clean, funds.origin), (moved, if is_whole { Origin::Clean } else { Origin::Flagged(Flag::Arrears) }));
             prop_assert_eq!(funds, trace(&town, &send, 1000));
         }
     }

@@ -1,6 +1,6 @@
 //! What a disk gives back.
 
-use kestrel_device::STANDINGS_FILE;
+use kestrel_device::{ORDER_TAGS_FILE, STANDINGS_FILE};
 use kestrel_lattice::Ref;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{MemoryDisk, RecordLog, WalletLog};
@@ -58,6 +58,7 @@ pub fn records(bytes: &[u8]) {
         STANDINGS_FILE.into(),
         format!("notes-{owner}.log"),
         format!("requests-{owner}.log"),
+        ORDER_TAGS_FILE.into(),
     ];
     _ = match files.get(usize::from(*choice)) {
         Some(name) => RecordLog::open::<()>(&mut disk, name.clone()).unwrap().0.append(&[Raw(record)]),

@@ -1,9 +1,10 @@
 //! A rejected send is repaid exactly once. These checks use the clients' own orders, and none of the product's arithmetic.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use kestrel_lattice::debts::is_forfeit_payout;
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
+use kestrel_lattice::debts::{Liability, LiabilityKind, is_forfeit_payout};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Discharge, Purpose, Verdict};
 
 use super::{Held, Oracle};
 use crate::world::World;
@@ -70,7 +71,44 @@ impl World {
         Ok(())
     }
 
-    /// At least once. Fails while an honest wallet has money, and its winners pay less at some price than a losing branch did.
+    /// An honest wallet discharges only a loser whose order the branch that it extends has paid.
+    pub(super) fn check_discharge(&mut self, name: &str, prev: &BlockId, discharge: Discharge) -> Checked {
+        self.coverage.note(Event::Discharged);
+        let loser = discharge.loser;
+        ensure!(self.oracle.is_retried(&loser, prev), "{name} discharges {loser:?}, whose order nothing has paid");
+        Ok(())
+    }
+
+    /// Each owner gives the true answer to one question that her wallet has been unable to answer. A light wallet
+    /// pays an inherited debt only at a tap, which its owner gives while she is flagged.
+    pub(super) fn answer_questions(&mut self) {
+        for host in 0..self.plan.wallets {
+            self.on(host, Duration::ZERO, move |world| {
+                let (address, is_light) = (world.hosts[host].address, world.plan.is_light(host));
+                let device = &mut world.hosts[host].process().device;
+                let needs_tap = is_light && device.flag(&address).is_some();
+                let is_asked = |debt: &&Liability| match debt.kind {
+                    LiabilityKind::Lost => debt.is_question(),
+                    kind => needs_tap && kind == LiabilityKind::InheritedShort,
+                };
+                let debt = device.owner().and_then(|owner| owner.debts().find(is_asked).copied());
+                let Some((debt, head)) = debt.zip(device.view().and_then(|view| view.head())) else { return Ok(()) };
+                let loser = debt.send;
+                while !device.review_history() {}
+                let is_retried = debt.is_question() && world.oracle.is_retried(&loser, &head);
+                let answered = if is_retried { device.decline_debt(&loser) } else { device.repay(&loser).map(drop) };
+                trace!(
+                    world,
+                    "{}'S OWNER SAYS OF {loser:?}: retried {is_retried}, {answered:?}", world.hosts[host].name
+                );
+                world.coverage.note_if(answered.is_ok(), Event::OwnerAskedAboutRetry);
+                world.flush(host)
+            });
+        }
+    }
+
+    /// At least once. Fails while an honest wallet has money, and its winners pay less at some price than a losing branch did,
+    /// or than its client has ordered in all the sends that the ledger holds.
     pub(super) fn are_lost_sends_repaid(&self) -> Checked {
         let ledger = self.observed_at_ledger();
         for host in &self.hosts[..self.plan.wallets] {
@@ -80,12 +118,20 @@ impl World {
             let forfeited = |held: &Held| ledger.forfeited.get(&held.id).map_or(0, |cents| *cents as i64);
             let balance: i64 = winners.iter().map(|held| held.change() - forfeited(held)).sum();
             let Some(head) = winners.last().filter(|_| balance > 0) else { continue };
+            let (mut keys, mut ordered) = (BTreeSet::new(), BTreeMap::<Price, u64>::new());
+            for send in winners.iter().chain(&losers) {
+                if let Some(((price, cents), its_keys)) = priced(&send.block).zip(self.oracle.requests.get(&send.id)) {
+                    *ordered.entry(price).or_default() += if its_keys.is_disjoint(&keys) { cents } else { 0 };
+                    keys.extend(its_keys);
+                }
+            }
             for loser in losers {
                 let Some((price, _)) = priced(&loser.block) else { continue };
                 if price.0 == host.address {
                     continue;
                 }
-                let is_paid = self.oracle.promised(&head.id, price) >= self.oracle.promised(&loser.id, price);
+                let owed = self.oracle.promised(&loser.id, price).max(ordered.get(&price).copied().unwrap_or(0));
+                let is_paid = self.oracle.promised(&head.id, price) >= owed;
                 ensure!(is_paid, "{} has {balance} cents, and has not repaid {:?}", host.name, loser.id);
             }
         }
@@ -96,6 +142,13 @@ impl World {
 impl Oracle {
     pub fn is_repayment(&self, id: &BlockId) -> bool {
         self.blocks.get(id).and_then(repaid_by).is_some()
+    }
+
+    /// Whether a branch pays a loser's order by another send, or by repaying another.
+    fn is_retried(&self, loser: &BlockId, tip: &BlockId) -> bool {
+        let Some(keys) = self.requests.get(loser) else { return false };
+        let sends = self.chain(tip).map(|(id, block)| repaid_by(block).unwrap_or(*id));
+        sends.filter(|send| send != loser).any(|send| self.requests.get(&send).is_some_and(|it| !it.is_disjoint(keys)))
     }
 
     /// The cents that a branch sends at a price, apart from the top-ups of short sends.
@@ -111,11 +164,12 @@ pub(super) fn repaid_by(block: &Block) -> Option<BlockId> {
     if let Some(Purpose::Repays { send, .. }) = block.body.purpose() { Some(send) } else { None }
 }
 
-/// A send's price and its amount. A payout of a forfeit has a name, and no price.
+/// A send's price and its amount. A payout of a forfeit has none, nor has a discharge.
 pub(super) fn priced(block: &Block) -> Option<(Price, u64)> {
     let Body::Send { to, amount, .. } = block.body else { return None };
     let face = match block.body.purpose() {
         Some(Purpose::Repays { face, .. }) => face,
+        Some(Purpose::Discharges(_)) => return None,
         Some(purpose) if is_forfeit_payout(&purpose) => return None,
         _ => amount,
     };

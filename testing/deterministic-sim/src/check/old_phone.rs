@@ -8,22 +8,15 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Hash, Proof, Run, Verdict};
+use kestrel_node::{Message, TagMessage};
 use kestrel_proof::Evidence;
 use kestrel_sync::gossip;
+use kestrel_wallet::order_tag::OrderTag;
 use kestrel_wallet::{Keep, Order};
 
-use super::debts::repaid_by;
+use super::debts::{priced, repaid_by};
 use crate::world::World;
 use crate::{Checked, Event};
-
-/// What an old phone has signed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Branch {
-    /// Small purchases and claims.
-    Any,
-    /// An order that its owner has since retried on her new phone.
-    Retried,
-}
 
 /// A send that lacks some cents, with no excuse. Its payer must top it up once she has money.
 #[derive(Clone, Copy)]
@@ -35,13 +28,10 @@ pub(super) struct Overspending {
 
 impl World {
     /// The old phone leaves her chain at some block, and shows its branch to a full node. Says whether it had any to show.
-    pub(super) fn bring_old_phone(&mut self, branch: Branch) -> bool {
+    pub(super) fn bring_old_phone(&mut self) -> bool {
         let host = self.random.below(self.plan.wallets);
         let owner = self.hosts[host].address;
         let anchored = Vec::from_iter(self.oracle.anchors.keys().copied().filter(|id| id.account == owner));
-        if branch == Branch::Retried {
-            return self.bring_retried_order(host, anchored);
-        }
         let Some(&backup) = self.random.pick(&anchored[..anchored.len().saturating_sub(1)]) else { return false };
 
         let (mut head, mut bodies) = (backup, Vec::new());
@@ -60,20 +50,46 @@ impl World {
         true
     }
 
-    fn bring_retried_order(&mut self, host: usize, mut anchored: Vec<BlockId>) -> bool {
-        anchored.retain(|id| self.oracle.requests.contains_key(id));
-        let Some(&retry) = self.random.pick(&anchored) else { return false };
-        let block = &self.oracle.blocks[&retry];
+    /// The old phone has a send with the payee and amount of an anchored one, for the same order or for another.
+    /// Says whether the other devices have been left the tags of both. None if there is no such send.
+    pub(super) fn bring_look_alike(&mut self) -> Option<bool> {
+        let host = self.random.below(self.plan.wallets);
+        let (owner, oracle) = (self.hosts[host].address, &self.oracle);
+        let is_order = |id: &BlockId| oracle.requests.get(id).is_some_and(|keys| keys.len() == 1);
+        let anchored = oracle.anchors.keys().copied().filter(|id| id.account == owner && is_order(id));
+        let winner = *self.random.pick(&Vec::from_iter(anchored))?;
+        let block = &self.oracle.blocks[&winner];
         let (&Body::Send { to, amount, minute, .. }, Some(backup)) = (&block.body, block.prev_id()) else {
-            return false;
+            return None;
         };
         let body = Body::send(to, amount, minute ^ 1);
-        let original = self.sign_on_old_phone(host, &backup, body.clone());
-        let keys = self.oracle.requests[&retry].clone();
-        self.oracle.requests.insert(original, keys);
-        self.coverage.note(Event::RetriedOrderLost);
-        self.show_branch(host, &backup, vec![body], original);
-        true
+        if self.oracle.blocks.contains_key(&self.fixture.network.id(&Block::after(&backup, body.clone()))) {
+            return None;
+        }
+        let loser = self.sign_on_old_phone(host, &backup, body.clone());
+        let (is_retried, winners_key) = (self.random.percent(50), *self.oracle.requests[&winner].first()?);
+        let losers_key = if is_retried { winners_key } else { loser.hash };
+        self.oracle.requests.entry(loser).or_default().insert(losers_key);
+        self.coverage.note(if is_retried { Event::RetriedOrderLost } else { Event::SecondPurchaseLost });
+        self.show_branch(host, &backup, vec![body], loser);
+
+        // The wallet needs the tag of every send that may be the retry.
+        let is_alike = |id: &BlockId| priced(&self.oracle.blocks[id]).is_some_and(|(price, _)| price == (to, amount));
+        if self.oracle.blocks_of(owner).filter(is_alike).count() > 2 || self.random.percent(30) {
+            return Some(false);
+        }
+        let (key, ledger) = (self.hosts[host].identity.key.clone(), self.plan.wallets);
+        let orders = [(winner, winners_key), (loser, losers_key)];
+        let tags = Vec::from(orders.map(|(send, order)| OrderTag::new(&key, &send, order.into(), None)));
+        let witnesses = Vec::from_iter((0..=ledger).filter(|other| *other != host));
+        for witness in witnesses {
+            let (tags, key) = (Message::Tags(TagMessage::Keep(tags.clone())), key.public());
+            self.on(witness, Duration::ZERO, move |world| {
+                world.drop_in(witness, key, &[tags]);
+                Ok(())
+            });
+        }
+        Some(true)
     }
 
     /// The old phone spends a little more than its owner has. None if she might have an excuse for that.

@@ -12,9 +12,6 @@ use super::{Held, Observed, Oracle};
 use crate::world::World;
 use crate::{Checked, Event};
 
-/// A payee, and the amount of an order.
-type Price = (Address, u64);
-
 impl Oracle {
     /// Whether one of these blocks is a receive that repeats an earlier one of its own branch, which is among them too.
     fn has_second_receive(&self, held: &BTreeSet<BlockId>) -> bool {
@@ -25,7 +22,7 @@ impl Oracle {
         })
     }
 
-    /// Whether some branch of an account has ordered more at one price than all its winners pay at that price.
+    /// Whether an account has a lost purchase that no winner discharges, and that winners do not repay in full.
     fn has_unpaid_purchase(&self, observed: &Observed, account: Address) -> bool {
         let by_agency = observed.by_id().filter(|held| self.compensates(&held.id, account));
         self.is_any_purchase_unpaid(observed.of_account(account).chain(by_agency).map(|it| (it.id, it.outcome.verdict)))
@@ -33,30 +30,21 @@ impl Oracle {
 
     /// The same, given one account's blocks and the agency's repayments for it.
     fn is_any_purchase_unpaid(&self, blocks: impl Iterator<Item = (BlockId, Verdict)>) -> bool {
-        let (mut paid, mut losers) = (BTreeMap::<Price, u128>::new(), Vec::new());
+        let (mut named, mut losers) = (BTreeMap::<BlockId, u64>::new(), Vec::new());
         for (id, verdict) in blocks {
             let body = &self.blocks[&id].body;
             let Body::Send { to, amount, .. } = *body else { continue };
-            if verdict == Verdict::Lost {
-                if !self.compensations.contains_key(&id) {
-                    losers.push(id);
+            match (body.purpose(), verdict == Verdict::Lost) {
+                (None, true) if to != id.account => losers.push((id, amount.cents())),
+                (Some(Purpose::Repays { send, .. }), false) => {
+                    let cents = named.entry(send).or_default();
+                    *cents = cents.saturating_add(amount.cents());
                 }
-                continue;
+                (Some(Purpose::Discharges(discharge)), false) => _ = named.insert(discharge.loser, u64::MAX),
+                _ => {}
             }
-            let face = if let Some(Purpose::Repays { face, .. }) = body.purpose() { face } else { amount };
-            *paid.entry((to, face.cents())).or_default() += u128::from(amount.cents());
         }
-        losers.iter().any(|loser| {
-            let mut ordered = BTreeMap::<Price, u128>::new();
-            for (_, block) in self.chain(loser) {
-                if let Body::Send { to, amount, purpose: None, .. } = block.body
-                    && to != block.account
-                {
-                    *ordered.entry((to, amount.cents())).or_default() += u128::from(amount.cents());
-                }
-            }
-            ordered.iter().any(|(price, cents)| *cents > paid.get(price).copied().unwrap_or(0))
-        })
+        losers.iter().any(|(loser, cents)| *cents > named.get(loser).copied().unwrap_or(0))
     }
 
     /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour. It asks the product who is in
@@ -167,15 +155,11 @@ impl World {
     pub(super) fn are_solvent_owners_cleared(&self) -> Checked {
         let ledger = self.hosts[self.plan.wallets].process.as_ref().expect("all are up");
         let (observed, lattice) = (&ledger.observed, ledger.device.lattice());
-        for (index, owner) in self.hosts[..self.plan.wallets].iter().enumerate() {
+        for owner in &self.hosts[..self.plan.wallets] {
             let is_rejected_send =
                 |held: &Held| matches!(held.block.body, Body::Send { .. }) && held.outcome.verdict != Verdict::Applied;
             let has_money = lattice.account(&owner.address).is_some_and(|account| lattice.balance(account) > 0);
-            // A light wallet pays an inherited debt only at its owner's tap, which no client here gives.
-            let inherited = self.oracle.closed_to(owner.address).filter(|_| self.plan.is_light(index));
-            let is_short = |held: &Held| held.outcome.verdict == Verdict::Unfunded;
-            let needs_tap = inherited.flat_map(|closed| observed.of_account(closed)).any(is_short);
-            if needs_tap || !has_money && observed.of_account(owner.address).any(is_rejected_send) {
+            if !has_money && observed.of_account(owner.address).any(is_rejected_send) {
                 continue;
             }
             for host in &self.hosts[..self.plan.honest()] {

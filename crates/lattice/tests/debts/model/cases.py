@@ -7,7 +7,7 @@ A to E are honest, W to Z are cheats, and G is the agency. The ledger is in the 
 import sys
 from collections import Counter
 
-from debts import AGENCY, Note
+from debts import AGENCY, Discharge, Note
 from fuzz import Phone, World
 from standing import conflicts, is_risky, standing
 
@@ -69,6 +69,15 @@ class Story(World):
     def forge(self, valley, who, *body, **more):
         return self.add("cheat", valley, who, self.view(valley).chain[who][-1], *body, **more)
 
+    def forge_discharge(self, loser, retry):
+        self.discharges[self.forge(TOWN, loser.account, "send", loser.account, 1).id] = Discharge(loser.id, retry.seq)
+
+    def make_good(self, loser, by_retry):
+        note = None if by_retry else Note(loser.id, loser.amount)
+        again = self.forge(TOWN, loser.account, "send", loser.to, loser.amount, note=note)
+        if by_retry:
+            self.forge_discharge(loser, again)
+
     def collect(self, valley, who):
         for send in self.view(valley).unclaimed(who):
             self.forge(valley, who, "receive", source=send.id)
@@ -102,7 +111,7 @@ def ring(w, mules="Y", by_retry=False, claims=True, decoy=False, shield=False):
             send = w.forge(HAMLET, mule, "send", payee, 8)
         sprees += w.offer(send, HAMLET)
         w.forge(TOWN, "X", "send", "X", 1)
-        w.forge(TOWN, "X", "send", "Y", 8, note=None if by_retry else Note(loser.id, 8)), w.settle(), w.meet()
+        w.make_good(loser, by_retry), w.settle(), w.meet()
         for mule in mules * claims:
             w.collect(TOWN, mule)
             for owed, cents in [debt for debt in w.ledger.short_debts(mule) if debt[0].to != "A"][:1]:
@@ -151,7 +160,7 @@ def ring_whose_mule_is_owed_a_fortune(w):
 @case(X=8)
 def cheat_repays_from_an_empty_account(w):
     loser = w.defraud("A", 8)
-    w.shield(TOWN, "X"), w.forge(TOWN, "X", "send", "A", 8, note=w.rng.choice((None, Note(loser.id, 8)))), w.meet()
+    w.shield(TOWN, "X"), w.make_good(loser, w.rng.random() < 0.5), w.meet()
     assert w.ledger.is_flagged("X")
 
 
@@ -166,6 +175,17 @@ def cheat_repays_behind_an_invented_receive(w):
     while_waiting = w.ledger.is_flagged("X")
     w.finish()
     assert w.ledger.is_flagged("X") and while_waiting
+
+
+@case(X=20)
+def cheat_names_one_winner_for_two_purchases(w):
+    w.collect(TOWN, "X"), w.meet()
+    losers, winner = [w.forge(HAMLET, "X", "send", "A", 8) for _ in range(2)], w.forge(TOWN, "X", "send", "A", 8)
+    w.settle(), w.meet()
+    assert w.ledger.arrears("X") == 16
+    for loser in losers:
+        w.forge_discharge(loser, winner)
+    assert w.ledger.arrears("X") == 8
 
 
 @case(X=8, Y=8)

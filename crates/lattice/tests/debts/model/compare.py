@@ -1,6 +1,6 @@
 """Plays the model's economies for `../agreement.rs`, which checks that the Rust agrees.
 
-    compare.py cases | hostile FIRST_SEED SEEDS | honest FIRST_SEED SEEDS
+    compare.py cases | (hostile | honest | restores) FIRST_SEED SEEDS
 
 The model draws its hashes at random, and the lowest hash wins a fork. So this prints an economy's blocks, reads
 their real hashes back, and judges each state again under those. Blocks are named by their index.
@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from cases import CASES, Story
-from debts import Note, View
+from debts import Discharge, Note, View
 from fuzz import World
 
 import rule
@@ -43,7 +43,7 @@ def economies(kind: str, first: str = "0", count: str = "0") -> Iterator[tuple[s
                 case(story := RecordedStory(seed, funds))
                 yield f"{case.__name__}/{seed}", story
     for seed in range(int(first), int(first) + int(count)):
-        world = RecordedWorld(seed, Counter(), hostile=kind == "hostile")
+        world = RecordedWorld(seed, Counter(), hostile=kind == "hostile", restores=kind == "restores")
         world.run()
         world.check_made_whole()
         yield f"{kind}/{seed}", world
@@ -54,6 +54,8 @@ def print_blocks(world: World, index: dict[str, int]) -> None:
         purpose = "none"
         if note := world.notes.get(id):
             purpose = f"repays {index[note.send]} {note.face}"
+        elif discharge := world.discharges.get(id):
+            purpose = f"discharges {index[discharge.loser]} {discharge.retry}"
         elif id in world.forfeits:
             purpose = f"forfeit {index[world.forfeits[id]]}"
         elif id in world.names:
@@ -82,7 +84,8 @@ def judge_again(world: World, real: dict[str, str], ids: set[str], counted: int)
         blocks[id] = block._replace(id=id, prev=prev, source=source, anchored=anchors.get(id, 0))
     notes = {real[id]: Note(real[note.send], note.face) for id, note in world.notes.items()}
     names = {real[id]: name for id, name in world.names.items()}
-    return View(blocks, notes, names, {real[id]: real[forced] for id, forced in world.forfeits.items()})
+    discharges = {real[id]: Discharge(real[it.loser], it.retry) for id, it in world.discharges.items()}
+    return View(blocks, notes, names, {real[id]: real[forced] for id, forced in world.forfeits.items()}, discharges)
 
 
 def print_answers(view: View, index: dict[str, int]) -> None:
@@ -90,10 +93,9 @@ def print_answers(view: View, index: dict[str, int]) -> None:
         return sorted(f"{index[send.id]}:{cents}" for send, cents in debts)
 
     for account in sorted(account for account, chain in view.chain.items() if chain):
-        named = view.names.keys() | view.forfeits.keys()
-        lost = [(send, cents) for send, cents in view.lost_debts(account) if send.id not in named]
         sends = [block for block in view.chain[account] if block.kind == "send"]
-        print("expect", account, "lost", *listed(lost))
+        print("expect", account, "lost", *listed(view.lost_debts(account)))
+        print("expect", account, "surely_lost", *listed(view.surely_lost(account)))
         print("expect", account, "short", *listed(view.short_debts(account)))
         print("expect", account, "due_short", *listed(view.due_short(account)))
         print("expect", account, "inherited", *listed(view.inherited(account)))

@@ -1,6 +1,7 @@
 """Debts, arrears and closed accounts: pure functions of the blocks held, on top of the unchanged rule.
 
-A repayment is a send with a `Note`, which its hash covers. A `close` names the heir in `to`. The rule reads neither.
+A repayment is a send with a `Note`, and a discharge a send with a `Discharge`. Their hashes cover those. A `close`
+names the heir in `to`. The rule reads none of them.
 """
 
 import os
@@ -12,6 +13,8 @@ import rule
 AGENCY = "G"
 BREAK = os.environ.get("BREAK")  # plants one mistake; fuzz.py lists them
 Note = namedtuple("Note", "send face")  # the send that is made good, and the amount of the original order
+Discharge = namedtuple("Discharge", "loser retry")  # a lost send, and the sequence number of the winner for its order
+PaidOrder = namedtuple("PaidOrder", "send price paid_from losers")  # see View.paid_orders
 
 
 def total(debts):
@@ -29,7 +32,8 @@ class View:
     """What one device holds, judged. Of the agency's sends, `names` has each grant's name, and `forfeits` the
     forced send that a payout is for."""
 
-    def __init__(self, blocks, notes, names, forfeits):
+    def __init__(self, blocks, notes, names, forfeits, discharges):
+        self.discharges, self.orders = discharges, {}
         self.blocks, self.notes, self.names, self.forfeits = blocks, notes, names, forfeits
         self.results = rule.decide(blocks)
         self.chain, self.losers, self.heir, self.inbox = defaultdict(list), defaultdict(list), {}, defaultdict(list)
@@ -45,7 +49,9 @@ class View:
     def settled(self):
         """The same, with only the blocks that are anchored or have lost for good."""
         blocks = {id: b for id, b in self.blocks.items() if b.anchored or self.results[id].final}
-        return self if len(blocks) == len(self.blocks) else View(blocks, self.notes, self.names, self.forfeits)
+        if len(blocks) == len(self.blocks):
+            return self
+        return View(blocks, self.notes, self.names, self.forfeits, self.discharges)
 
     def balance(self, account):
         return sum(rule.change(b, self.results[b.id]) for b in self.chain[account])
@@ -67,8 +73,9 @@ class View:
         return self.notes[send.id].send if send.id in self.notes else ""
 
     def price(self, send):
-        """A retry shares only this with its original: the payee, and the face amount or a grant's name."""
-        return send.to, self.notes[send.id].face if send.id in self.notes else self.names.get(send.id, send.amount)
+        """What a send must share with one that it makes good: the payee, and the face amount or a grant's name."""
+        name = self.names.get(send.id) or self.forfeits.get(send.id)
+        return send.to, self.notes[send.id].face if send.id in self.notes else name or send.amount
 
     # What is owed
 
@@ -77,68 +84,82 @@ class View:
         blocks = [*self.chain[send.account], *self.heirs_blocks(send.account)]
         return sum(b.amount for b in blocks if self.named(b) == send.id and self.price(b) == self.price(send))
 
-    def promised(self, tip, later=()):
-        """For each price, the cents in the ordinary sends of one branch, and in its repayments of other branches."""
-        branch, cents = self.branch(tip), Counter()
-        for b in [*branch.values(), *(b for b in later if self.named(b))]:
-            named = self.named(b)
-            if b.kind == "send" and (not named or named not in branch and named.startswith(tip.account + ".")):
-                cents[self.price(b)] += b.amount
-        return cents
-
     def lost_sends(self, account):
-        return [b for b in self.losers[account] if b.kind == "send" and b.to != account]
+        """Her ordinary ones. A lost repayment is no new debt, and the agency signs its named sends again."""
+        sends = [b for b in self.losers[account] if b.kind == "send" and b.to != account]
+        return [b for b in sends if self.is_ordinary(b) or BREAK == "repay-repayments" and self.named(b)]
 
-    def orders_on(self, tip):
-        """(send, the loser whose order it pays) for the lost sends at the price of `tip` on its branch."""
-        branch = self.branch(tip)
-        sends = [b for b in self.lost_sends(tip.account) if b.id in branch and self.price(b) == self.price(tip)]
-        return [(b, self.named(b) or b.id) for b in sends if self.named(b) not in branch]
-
-    def lost_debts(self, account, purchases=None, is_hers=lambda id: True):
-        """(send, cents) for lost sends. Without the owner's count of `purchases` at each price, only what is sure."""
-        if not (sends := self.lost_sends(account)):
-            return
-        own, most, first = self.promised(self.chain[account][-1], self.heirs_blocks(account)), Counter(), {}
-        for tip in sends:
-            if (cents := self.promised(tip)[price := self.price(tip)]) > most[price]:
-                most[price], first[price] = cents, [order for _, order in self.orders_on(tip)]
-        for send in sorted(sends, key=lambda send: send.id not in first.get(self.price(send), ())):
-            if is_hers(send.id) and (not self.named(send) or BREAK == "repay-repayments"):
-                price, cents = self.price(send), send.amount - self.repaid(send)
-                if BREAK != "every-loser" and not self.named(send):
-                    cents = min(cents, (purchases(price) * send.amount if purchases else most[price]) - own[price])
-                if cents > 0:
-                    own[price] += cents
-                    yield send, cents
-
-    @cached_property
-    def cancelled(self):
-        """For each ordinary loser, the cents that are neither repaid nor owed."""
-        cents = Counter()
-        for account in list(self.losers):
-            owed = dict(self.lost_debts(account))
-            for send in self.lost_sends(account):
-                if not self.named(send):
-                    cents[send.id] = send.amount - self.repaid(send) - owed.get(send, 0)
-        return +cents
+    def is_ordinary(self, send):
+        return all(send.id not in it for it in (self.notes, self.names, self.forfeits, self.discharges))
 
     def fork(self, loser):
         return min(b.seq for b in self.branch(loser).values() if self.results[b.id].verdict == "lost")
 
-    @cached_property
-    def retries(self):
-        """For each loser that has one, the winner that is taken for its retry."""
-        retries = {}
-        for loser in map(self.blocks.get, self.cancelled):
-            price, fork, chain = self.price(loser), self.fork(loser), self.chain[loser.account]
-            earlier = sum(min(b.amount, self.cancelled[order]) for b, order in self.orders_on(loser)[:-1])
-            rivals = [b for b in chain[fork:] if b.kind == "send" and self.price(b) == price and not self.named(b)]
-            tips = [b for b in self.lost_sends(loser.account) if (self.price(b), self.fork(b)) == (price, fork)]
-            for rival in rivals[earlier // loser.amount :][:1]:
-                if self.promised(chain[rival.seq - 1])[price] < max(self.promised(tip)[price] for tip in tips):
-                    retries[loser.id] = rival.id
-        return retries
+    def paid_orders(self, account):
+        """The orders that her winners pay: each ordinary winner, and each loser that they repay. `paid_from` is the
+        sequence number of the first such winner, and `losers` are the lost sends that were for that order."""
+        if account in self.orders:
+            return self.orders[account]
+        orders, lost = [], {b.id: b for b in self.lost_sends(account)}
+        sends = [b for b in self.chain[account] if b.kind == "send"] if lost else []
+        for b in sends:
+            named, price = self.named(b), self.price(b)
+            if self.is_ordinary(b):
+                orders.append(PaidOrder(b.id, price, b.seq, []))
+            elif (named, price) in [order[:2] for order in orders]:
+                pass
+            elif named in lost and self.price(lost[named]) == price:
+                orders.append(PaidOrder(named, price, b.seq, [lost[named]]))
+            elif named.startswith(account + ".") and named not in self.blocks and b.amount == price[1]:
+                orders.append(PaidOrder(named, price, b.seq, []))
+        for b in sends:
+            loser, retry = self.discharges.get(b.id, (None, None))
+            if loser in lost and retry < b.seq and all(lost[loser] not in order.losers for order in orders):
+                for order in orders:
+                    if order.paid_from == retry and self.may_be_for(lost[loser], order):
+                        order.losers.append(lost[loser])
+        self.orders[account] = orders
+        return orders
+
+    def may_be_for(self, loser, order):
+        """A wallet refuses to repeat an order that its own branch has paid, so no branch has one order twice."""
+        if order.price != self.price(loser) or order.paid_from < self.fork(loser):
+            return False
+        return BREAK == "one-for-all" or not any(
+            loser.id in self.branch(other) or other.id in self.branch(loser) for other in order.losers
+        )
+
+    def discharged_by(self, loser):
+        """The id of the send that bears the order of a loser which a discharge names. A name needs none."""
+        if loser.id in self.names or loser.id in self.forfeits:
+            again = (b for b in self.chain[AGENCY][self.fork(loser) :] if self.price(b) == self.price(loser))
+            return next((b.id for b in again), None)
+        for order in self.paid_orders(loser.account):
+            if loser in order.losers and order.send != loser.id:
+                return order.send
+            if BREAK == "by-price" and not order.losers and self.may_be_for(loser, order):
+                return order.send
+        return None
+
+    def lost_debts(self, account):
+        """(send, cents) for each lost send that no winner has discharged, less the repayments that name it."""
+        owed = [(b, b.amount - self.repaid(b)) for b in self.lost_sends(account) if not self.discharged_by(b)]
+        return [(b, cents) for b, cents in owed if cents > 0]
+
+    def surely_lost(self, account):
+        """The lost debts that are left if all that may be retries are. Nobody can say so for a closed account."""
+        orders, sure = [order._replace(losers=[*order.losers]) for order in self.paid_orders(account)], []
+        for b in self.lost_sends(account):
+            if self.repaid(b) and all(b not in order.losers for order in orders):
+                orders.append(PaidOrder(b.id, self.price(b), float("inf"), [b]))
+        for b, cents in self.lost_debts(account):
+            if not self.repaid(b):
+                if order := next((order for order in orders if self.may_be_for(b, order)), None):
+                    order.losers.append(b)
+                    continue
+                orders.append(PaidOrder(b.id, self.price(b), float("inf"), [b]))
+            sure.append((b, cents))
+        return sure
 
     def shortfall(self, send):
         result = self.results[send.id]
@@ -160,16 +181,15 @@ class View:
 
     def stands_in(self, send):
         """Whether this winner has cancelled another debt: it is a repayment, or the retry of a loser."""
-        return bool(self.named(send)) or send.id in self.retries.values()
-
-    def is_duplicate(self, loser):
-        """Whether it is taken for the same order as a loser on another branch, which bears the debt for both."""
-        return loser.id in self.cancelled and loser.id not in self.retries
+        retries = [order.send for order in self.paid_orders(send.account) if order.losers]
+        return bool(self.named(send)) or send.id in retries
 
     def original(self, send):
-        """The loser that a lost repayment was to repay. Any other send stands for itself."""
+        """The id of the send that bears its order: past a lost repayment, and then past a discharge."""
         named, losers = self.blocks.get(self.named(send)), self.losers[send.account]
-        return named if send in losers and named in losers and self.price(named) == self.price(send) else send
+        if send in losers and named in losers and self.price(named) == self.price(send):
+            send = named
+        return send in losers and self.discharged_by(send) or send.id
 
     def makes_good(self, send, failed):
         """Whether `send` is a repayment or a retry of `failed`, or pays out its forfeit."""
@@ -177,18 +197,15 @@ class View:
             return self.forfeits[send.id] == failed.id
         if self.price(send) != self.price(failed):
             return False
-        failed, chain = self.original(failed), [send.id]
+        chain = [send.id]
         while chain[-1] in self.blocks and chain[-1] in self.notes:
             chain.append(self.notes[chain[-1]].send)
-        if self.is_duplicate(failed) and (send.account != failed.account or send.seq >= self.fork(failed)):
-            return any(id.startswith(failed.account + ".") for id in chain[1:])
-        return failed.id in chain[1:] or self.retries.get(failed.id) in chain
+        return send.id != failed.id and self.original(failed) in chain
 
     def outstanding(self, failed):
         """What is still owed for a send that moved too little."""
         if self.named(failed) and self.named(failed) not in self.blocks:
             return failed.amount
-        failed = self.original(failed)
         debtors = [failed.account, *self.heirs(failed.account)]
         cents = sum(
             cents
@@ -202,8 +219,10 @@ class View:
                     p.amount for p in self.inbox[b.to] if self.forfeits.get(p.id) == b.id
                 )
         for b, owed in self.lost_debts(failed.account):
-            if b == failed or self.is_duplicate(failed) and self.price(b) == self.price(failed):
+            if b.id == self.original(failed):
                 cents += owed
+        if failed in self.losers[AGENCY] and isinstance(self.price(failed)[1], str) and not self.discharged_by(failed):
+            cents += failed.amount
         return cents
 
     def claims(self, account):

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Three valleys, wallets that never wait, lost and old disks, twin phones, retries, cheats, mules and thieves.
 
-    fuzz.py FIRST_SEED SEEDS [honest]
+    fuzz.py FIRST_SEED SEEDS [honest | restores]
+
+With `restores` nobody cheats, there are two prices and two payees, and disks are lost all the time.
 
 BREAK plants one mistake, which must fail here or in cases.py:
     all-short         every short debt is due, so victims are flagged
@@ -19,7 +21,9 @@ BREAK plants one mistake, which must fail here or in cases.py:
     show-both         a light stall clears her by the branches that she shows
     by-height         a good standing clears the conflicts at or below its head, and no others
     first-proof       a light stall keeps only an account's first conflict
-    every-loser       look-alikes are repaid too
+    every-loser       a loser is repaid though it may have been retried
+    by-price          a winner at a loser's price settles it, with no discharge
+    one-for-all       one winner can discharge several losers of one branch
     repay-repayments  a lost repayment is a debt
     early, lien       a shortfall is topped up while a flip, or the lien, can change it
     by-amount         a retry is matched by the amount sent, and not by the face amount
@@ -33,7 +37,7 @@ import sys
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from debts import AGENCY, BREAK, Note, View, up_to
+from debts import AGENCY, BREAK, Discharge, Note, View, up_to
 from standing import conflicts, is_risky, standing
 
 import rule
@@ -47,13 +51,15 @@ class Phone:
 
 
 class World:
-    def __init__(self, seed, seen, hostile=True, funds=None):
+    def __init__(self, seed, seen, hostile=True, funds=None, restores=False):
         self.rng, self.seen, self.hostile, self.cap = random.Random(seed), seen, hostile, CAP
         self.made, self.notes, self.names, self.by, self.anchor, self.knew = {}, {}, {}, {}, {}, {}
         self.held, self.counted, self.views = [set(), set(), set()], [0, 0, 0], [None] * 3  # the ledger is in valley 0
         self.checkpoints, self.forced, self.sales, self.tapped, self.gone = [], set(), [], set(), set()
-        self.orders, self.purchases, self.backups, self.granted = [], Counter(), defaultdict(list), set()
+        self.orders, self.backups, self.granted = [], defaultdict(list), set()
         self.closings, self.stolen, self.forfeits = {}, set(), {}
+        self.restores, self.discharges, self.order_of, self.tagged = restores, {}, {}, set()
+        self.tags_kept = self.rng.choice((0, 0.7, 1, 1))  # the share of order tags that a witness can give back
         self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
         self.forces = self.hostile and self.rng.random() < 0.3
         self.addresses = {who: [who] for who in "ABCDE"}
@@ -81,7 +87,7 @@ class World:
     def judge(self, ids, counted):
         anchor = self.anchor
         blocks = {id: anchor[id] if id in anchor and anchor[id].anchored <= counted else self.made[id] for id in ids}
-        return View(blocks, self.notes, self.names, self.forfeits)
+        return View(blocks, self.notes, self.names, self.forfeits, self.discharges)
 
     def add(self, by, valley, account, prev, kind, to="", amount=0, source="", note=None):
         seq = prev.seq + 1 if prev else 0
@@ -177,7 +183,8 @@ class World:
         for account, (heir, valley) in list(self.closings.items()):
             if valley == 0 or self.counted[valley] == self.counted[0] or self.rng.random() < 0.3:
                 del self.closings[account]
-                self.execute(account, [("close", heir, 0, "", None)])
+                last_heir = [heir, *self.view(0).heirs(heir)][-1]
+                self.execute(account, [("close", last_heir, 0, "", None)])
                 self.seen["closings"] += 1
         for account in list(self.view(0).heir):
             while steps := self.view(0).estate(account):
@@ -192,19 +199,45 @@ class World:
 
     # An honest wallet
 
+    def is_same_order(self, phone, *sends):
+        """What her wallet can tell from its own log, and from the tags that have come back. None if it cannot."""
+        known = {*phone.keys.values(), *(self.tagged if phone.valley == 0 or self.rng.random() < 0.5 else ())}
+        return len({self.order_of[id] for id in sends}) == 1 if known.issuperset(sends) else None
+
+    def retry_of(self, phone, loser, ask):
+        """The paid order that a loser was for, False if it was for none, or None if she must be asked."""
+        view = self.view(phone.valley)
+        alike = [order for order in view.paid_orders(phone.account) if order.price == view.price(loser)]
+        answers = [(order, self.is_same_order(phone, loser.id, order.send)) for order in alike]
+        possible = [(order, is_same) for order, is_same in answers if view.may_be_for(loser, order)]
+        if view.repaid(loser) or not possible or BREAK == "every-loser":
+            return False
+        order, is_same = min(possible, key=lambda it: (True, None, False).index(it[1]))
+        if any(is_same for _, is_same in answers):
+            return order
+        if is_same is False:
+            return False
+        if not ask or self.tags_kept == 1 and phone.account not in self.stolen:
+            return None
+        self.seen["questions"] += 1
+        return any(self.order_of[it.send] == self.order_of[loser.id] for it in alike) and order
+
+    def discharge(self, phone, loser, order):
+        self.discharges[self.sign(phone, "send", phone.account, 1).id] = Discharge(loser.id, order.paid_from)
+        self.seen["discharges"] += 1
+
     def debts(self, view, account, ask):
-        """What is due. Then, if she is there to ask, look-alikes and the late payments of her closed accounts."""
-        if (debts := view.due(account)) or not ask:
+        """What is due beside her lost sends. Then, if she is there to ask, the late payments of her closed accounts."""
+        if (debts := [*view.due_short(account), *view.inherited(account)]) or not ask:
             return debts
-        known, hers = self.addresses[account[0]], lambda id: self.by[id] == "owner"
-        for old in reversed(known[: known.index(account) + 1]):
-            if old != account and old not in view.heir:
+        known = self.addresses[account[0]]
+        for old in reversed(known[: known.index(account)]):
+            if old not in view.heir:
                 break
-            thiefs = Counter(view.price(b) for b in view.chain[old] if self.by[b.id] == "cheat")
-            debts += view.lost_debts(
-                old, lambda price, old=old, thiefs=thiefs: self.purchases[old, *price] + thiefs[price], hers
-            )
-            debts += [(send, cents) for send, cents in view.due_short(old) if hers(send.id)]
+            sends = view.chain[old] + view.heirs_blocks(old)
+            paid = {self.order_of.get(self.original(b).id) for b in sends}
+            lost = [it for it in view.lost_debts(old) if view.repaid(it[0]) or self.order_of.get(it[0].id) not in paid]
+            debts += [(send, cents) for send, cents in lost + view.due_short(old) if self.by[send.id] == "owner"]
         return debts
 
     def repay(self, phone, send, cents):
@@ -221,7 +254,14 @@ class World:
                 head = self.add("owner", phone.valley, account, head, "receive", source=send.id)
                 phone.disk.add(head.id)
         while not (view := self.view(phone.valley)).is_stopped(account):
-            if account == AGENCY or not view.balance(account) or not (debts := self.debts(view, account, ask)):
+            if account == AGENCY:
+                return True
+            lost = [(send, cents, self.retry_of(phone, send, ask)) for send, cents in view.lost_debts(account)]
+            if retried := [(send, order) for send, _, order in lost if order]:
+                self.discharge(phone, *retried[0])
+                continue
+            debts = [(send, cents) for send, cents, order in lost if order is False] or self.debts(view, account, ask)
+            if not view.balance(account) or not debts:
                 return True
             send, cents = debts[0]
             self.repay(phone, send, min(cents, view.balance(account)))
@@ -246,6 +286,8 @@ class World:
         account, retry = phone.account, key is not None
         if retry:
             _, to, amount = self.orders[key]
+        elif not to and self.restores:
+            to, amount = self.rng.choice([who for who in "AB" if who != account]), self.rng.choice(PRICES[:2])
         elif not to:
             person = self.rng.choice([who for who in [*self.addresses, *self.cheats] if who != account[0]])
             known = self.addresses.get(person, [person])
@@ -270,9 +312,11 @@ class World:
         if not retry:
             key = len(self.orders)
             self.orders.append((account, to, amount))
-            self.purchases[account, to, amount] += 1
         self.seen["retries signed again" if retry else "orders"] += 1
         phone.keys[key] = self.sign(phone, "send", to, amount).id
+        self.order_of[phone.keys[key]] = key
+        if self.rng.random() < self.tags_kept:
+            self.tagged.add(phone.keys[key])
         return self.made[phone.keys[key]]
 
     def move(self, phone, valley):
@@ -340,7 +384,9 @@ class World:
         for old in list(self.view(phone.valley).heir):
             view = self.view(phone.valley)
             paid = [b for b in view.chain[AGENCY] if view.named(b).startswith(old + ".")]
-            debts = view.due(old) + view.stuck(old) if [*view.heirs(old)][-1] == AGENCY else []
+            debts = []
+            if [*view.heirs(old)][-1] == AGENCY:
+                debts = view.surely_lost(old) + view.due_short(old) + view.stuck(old)
             if old in self.stolen and AGENCY not in view.heirs(
                 old
             ):  # a person's decision, on sends that the heir has disowned
@@ -380,7 +426,11 @@ class World:
         if roll < 0.1:
             source = rng.choice([f"Y.99.invented{len(self.made)}", *(b.id for b in view.inbox[account])])
             self.add("cheat", valley, account, prev, "receive", source=source)
-        elif roll < 0.35 and sends and account in self.cheats:
+        elif roll < 0.2 and sends and account in self.cheats:
+            self.discharges[self.add("cheat", valley, account, prev, "send", account, 1).id] = Discharge(
+                rng.choice(sends).id, rng.choice(sends).seq
+            )
+        elif roll < 0.4 and sends and account in self.cheats:
             send = rng.choice(sends)
             to, cents = rng.choice((send.to, send.to, rng.choice(anyone))), rng.choice((1, send.amount))
             self.add(
@@ -469,7 +519,9 @@ class World:
         loser, heads["X"] = heads["X"], fork
         sign(0, "X", "send", "X", rng.choice((1, 1, self.view(0).balance("X") or 1)))
         trick(0, "X")
-        sign(0, "X", "send", loser.to, cents, note=rng.choice((None, Note(loser.id, cents))))
+        again = sign(0, "X", "send", loser.to, cents, note=rng.choice((None, Note(loser.id, cents))))
+        if again.id not in self.notes:
+            self.discharges[sign(0, "X", "send", "X", 1).id] = Discharge(loser.id, again.seq)
         self.settle(), self.carry([head.id for head in heads.values()], 0), self.settle()
         for mule in path[1:-1]:
             view = self.view(0)
@@ -497,6 +549,8 @@ class World:
             "fault": 7 if self.hostile else 3,
             "retry": 3,
         }
+        if self.restores:
+            events |= {"fault": 20, "backup": 10, "retry": 15}
         if self.hostile:
             events |= {
                 "cheat": 14,
@@ -538,7 +592,7 @@ class World:
                 self.run_agency({(rng.choice("pq"), who) for who in rng.sample(list(self.addresses), 2)})
             elif event in ("walker", "settle", "impatience", "ring", "cascade"):
                 getattr(self, event)()
-            if self.hostile:
+            if self.hostile or self.restores:
                 self.check_never_twice(phone.valley)
         self.finish()
 
@@ -566,19 +620,24 @@ class World:
         return send
 
     def paid(self, view, skip=lambda block: False):
-        """For each (payer, payee, amount): what has moved for it, from the payer, her heirs and the agency."""
+        """For each sale: what has moved for it, from the payer, her heirs and the agency."""
         paid = Counter()
         for b in view.blocks.values():
             if b.kind == "send" and (cents := view.results[b.id].moved) and not skip(b):
                 first = self.original(b)
-                if self.by[first.id] == "owner" and first.account != AGENCY:
-                    paid[first.account[0], first.to, first.amount] += cents
+                if first.id in self.order_of:
+                    paid[self.sale(self.order_of[first.id])] += cents
         return paid
+
+    def sale(self, key):
+        """With every tag, each order is judged by itself. A person cannot say which of two like payments was which."""
+        account, to, amount = self.orders[key]
+        return account[0], to, amount, key if self.tags_kept == 1 and not self.hostile else None
 
     def ordered(self):
         ordered = Counter()
-        for account, to, amount in self.orders:
-            ordered[account[0], to, amount] += amount
+        for key, (_, _, amount) in enumerate(self.orders):
+            ordered[self.sale(key)] += amount
         return ordered
 
     def needs_finality(self, block):
@@ -750,7 +809,7 @@ if __name__ == "__main__":
     first, count, failed = int(sys.argv[1]), int(sys.argv[2]), defaultdict(list)
     for seed in range(first, first + count):
         try:
-            world = World(seed, seen, hostile="honest" not in sys.argv)
+            world = World(seed, seen, hostile=len(sys.argv) == 3, restores="restores" in sys.argv)
             world.run()
             world.check_end()
             world.check_any_order()

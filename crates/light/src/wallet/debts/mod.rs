@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_lattice::debts::{Owing, WriteOff};
-use kestrel_lattice::{Address, BlockId, Body, Hash, Keyring, Network, Run, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, Discharge, Hash, Keyring, Network, Purpose, Run, Verdict};
 use kestrel_proof::{PartialLattice, Prover, Verified};
 use kestrel_wallet::Repayment;
 use serde::{Deserialize, Serialize};
@@ -30,15 +30,19 @@ pub enum DebtRecord {
     /// The losing branch with this tip has been read.
     BranchRead(BlockId),
     /// A certified node's statement, and the number of that node's state root.
-    Statement(u64, Box<Statement>),
-    /// What an earlier statement said of a send. Only a compacted log has this.
+    Statement(u64, #[serde(with = "stored_statement")] Box<Statement>),
+    /// What a statement has said of a send, beside those that the last one lists.
     Owing(BlockId, Owing),
+    /// This send of the owner's is a discharge. The record comes before the send's entry.
+    Discharges(BlockId, Discharge),
 }
 
 pub(super) struct KnownDebts {
     owner: Address,
     /// See [`DebtRecord::Repays`].
     repayments: BTreeMap<BlockId, Repayment>,
+    /// See [`DebtRecord::Discharges`].
+    discharges: BTreeMap<BlockId, Discharge>,
     /// See [`DebtRecord::Loser`].
     losers: BTreeMap<BlockId, BlockId>,
     /// The same for the sends in her wallet log that may yet turn out to have lost.
@@ -51,7 +55,9 @@ pub(super) struct KnownDebts {
     /// What statements have said last of each rejected send.
     stated: BTreeMap<BlockId, Owing>,
     /// The digest of the last statement that has come on the route in this run.
-    pub heard: Option<[u8; 8]>,
+    heard: Option<Option<[u8; 8]>>,
+    /// That one's [`Statement::made_good`], for the payments that her history lists only later.
+    made_good: BTreeSet<u32>,
     pub write_off: Arc<WriteOff>,
 }
 
@@ -67,6 +73,7 @@ impl KnownDebts {
         Self {
             owner,
             repayments,
+            discharges: BTreeMap::new(),
             losers,
             logged_sends,
             logged_ends,
@@ -74,6 +81,7 @@ impl KnownDebts {
             statement,
             stated,
             heard: None,
+            made_good: BTreeSet::new(),
             write_off: Arc::default(),
         }
     }
@@ -83,14 +91,24 @@ impl KnownDebts {
         self.repayments.get(send).copied()
     }
 
+    pub fn is_discharge(&self, send: &BlockId) -> bool {
+        self.discharges.contains_key(send)
+    }
+
     /// The sends that the owner has signed, and that have been seen to lose. A provisional one may have won since.
     pub fn losers(&self) -> impl Iterator<Item = BlockId> {
         self.losers.keys().copied()
     }
 
-    /// Takes note of an authentic block. Returns a record if it is a repayment that is news.
+    /// Takes note of an authentic block. Returns a record if it is a repayment or a discharge that is news.
     pub fn note_block(&mut self, id: BlockId, body: &Body) -> Option<Record> {
         let Body::Send { to, .. } = body else { return None };
+        if let Some(Purpose::Discharges(discharge)) = body.purpose()
+            && id.account == self.owner
+            && !self.is_discharge(&id)
+        {
+            return Some(self.apply(DebtRecord::Discharges(id, discharge)));
+        }
         let repays = Repayment::of(body.purpose())?;
         if id.account != self.owner && *to != self.owner || self.repays(&id) == Some(repays) {
             return None;
@@ -107,7 +125,11 @@ impl KnownDebts {
             self.repayments.extend(incomes.filter_map(|item| Some((item.send, Repayment::of(item.repays)?))));
         }
         let runs = evidence.runs().iter().map(|run| run.run());
-        for run in runs.filter(|run| run.bodies.iter().any(|body| Repayment::of(body.purpose()).is_some())) {
+        for run in runs.filter(|run| {
+            run.bodies
+                .iter()
+                .any(|body| matches!(body.purpose(), Some(Purpose::Repays { .. } | Purpose::Discharges(_))))
+        }) {
             for (id, block) in run.blocks(held.network()).filter(|(id, _)| held.holds(id)) {
                 self.note_block(id, &block.body);
             }
@@ -157,24 +179,49 @@ impl KnownDebts {
         statement.owing.iter().any(|(send, now)| self.stated.get(send).is_some_and(|before| now.repaid < before.repaid))
     }
 
-    /// Takes a certified node's statement. `root` is the number of that node's state root.
-    pub fn hear(&mut self, root: u64, statement: Box<Statement>) -> Option<Record> {
-        self.heard = statement.digest();
-        if root < self.statement.0 || *statement == self.statement.1 {
-            return None;
+    /// Takes [`Statement::made_good`] out of a statement, and returns records of what is news in it.
+    fn hear_made_good(&mut self, payments: &Payments, statement: &mut Statement) -> Vec<Record> {
+        let claims = BTreeSet::from_iter(std::mem::take(&mut statement.made_good));
+        let mut records = Vec::new();
+        for (send, entry) in payments.entries().filter(|(_, entry)| entry.judgement.verdict == Verdict::Lost) {
+            let Some((claim, terms)) = entry.claim.zip(entry.terms) else { continue };
+            let owing = Owing { owed: 0, due: 0, repaid: self.write_off.spared(send, terms.amount.cents()) };
+            if claim.account == self.owner && claims.contains(&claim.seq) && self.stated.get(send) != Some(&owing) {
+                records.push(self.apply(DebtRecord::Owing(*send, owing)));
+            }
         }
-        Some(self.apply(DebtRecord::Statement(root, statement)))
+        self.made_good = claims;
+        records
+    }
+
+    /// Takes a certified node's statement. `root` is the number of that node's state root.
+    pub fn hear(&mut self, payments: &Payments, root: u64, mut statement: Box<Statement>) -> Vec<Record> {
+        self.heard = Some(statement.digest());
+        if root < self.statement.0 {
+            return Vec::new();
+        }
+        let mut records = self.hear_made_good(payments, &mut statement);
+        if *statement != self.statement.1 {
+            records.push(self.apply(DebtRecord::Statement(root, statement)));
+        }
+        records
+    }
+
+    /// The digest for a query to name. After a start with a stored statement it matches no other, not even an empty one.
+    pub fn statement_digest(&self) -> Option<[u8; 8]> {
+        self.heard.unwrap_or_else(|| if self.statement.1 == Statement::default() { None } else { Some([0; 8]) })
     }
 
     /// A new ledger key has voided leaves, so that what had lost for good may not have.
     pub fn start_again(&mut self) {
-        (self.read_branches, self.statement, self.stated, self.heard) = Default::default();
+        (self.read_branches, self.statement, self.stated, self.heard, self.made_good) = Default::default();
     }
 
     /// Takes in a record, and gives it back for the log.
     pub fn apply(&mut self, record: DebtRecord) -> Record {
         match &record {
             DebtRecord::Repays(send, repays) => _ = self.repayments.insert(*send, *repays),
+            DebtRecord::Discharges(send, discharge) => _ = self.discharges.insert(*send, *discharge),
             DebtRecord::Loser(send, after) => _ = self.losers.insert(*send, *after),
             DebtRecord::BranchRead(tip) => _ = self.read_branches.insert(*tip),
             DebtRecord::Owing(send, owing) => _ = self.stated.insert(*send, *owing),
@@ -191,6 +238,7 @@ impl KnownDebts {
         self.repayments.retain(|send, _| send.account == self.owner || payments.get(send).is_some());
         self.stated.retain(|send, _| payments.get(send).is_some());
         let mut records = Vec::from_iter(self.repayments.iter().map(|(send, it)| DebtRecord::Repays(*send, *it)));
+        records.extend(self.discharges.iter().map(|(send, it)| DebtRecord::Discharges(*send, *it)));
         records.extend(self.losers.iter().map(|(send, after)| DebtRecord::Loser(*send, *after)));
         records.extend(self.read_branches.iter().copied().map(DebtRecord::BranchRead));
         records.extend(self.stated.iter().map(|(send, owing)| DebtRecord::Owing(*send, *owing)));
@@ -206,4 +254,33 @@ fn last_send_before(held: &PartialLattice, send: BlockId) -> Option<BlockId> {
     held.proved_descendant(&send)?;
     let is_send = |id: &BlockId| held.terms(&send.account, id).is_some();
     held.lineage(send).skip(1).find(|id| id.seq == 0 || held.is_anchored(id) || is_send(id))
+}
+
+/// A statement as every format of the log has it: without [`Statement::made_good`], which has records of its own.
+mod stored_statement {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Statement;
+
+    pub fn serialize<S: Serializer>(statement: &Statement, serializer: S) -> Result<S::Ok, S::Error> {
+        let Statement { lost_branches, liabilities, held_back, owing, rejected, rejected_claims, claims, .. } =
+            statement;
+        (lost_branches, liabilities, held_back, owing, rejected, rejected_claims, claims).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<Statement>, D::Error> {
+        let (lost_branches, liabilities, held_back, owing, rejected, rejected_claims, claims) =
+            Deserialize::deserialize(deserializer)?;
+        let made_good = Vec::new();
+        Ok(Box::new(Statement {
+            lost_branches,
+            liabilities,
+            held_back,
+            owing,
+            rejected,
+            rejected_claims,
+            claims,
+            made_good,
+        }))
+    }
 }

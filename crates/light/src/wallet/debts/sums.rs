@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::lost::{self, After, Assessment, Loser, Promise, Role};
+use kestrel_lattice::debts::lost::{self, After, PaidOrders, Sent};
 use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Liability, LiabilityKind, Owing, is_forfeit_payout};
 use kestrel_lattice::{Address, Amount, BlockId, Purpose, Verdict};
 use kestrel_proof::Judgement;
@@ -22,26 +22,29 @@ pub struct DebtSums<'a> {
     delivered: BTreeMap<BlockId, u64>,
     /// The owner's lost ordinary sends.
     lost: BTreeMap<BlockId, Liability>,
+    orders: PaidOrders,
 }
 
 /// A send in the owner's history.
 struct Listed {
     id: BlockId,
     price: Price,
-    cents: u64,
+    amount: Amount,
     judgement: Judgement,
     repays: Option<BlockId>,
 }
 
 impl<'a> DebtSums<'a> {
     pub(in crate::wallet) fn new(known: &'a KnownDebts, payments: &'a Payments) -> Self {
-        let (signed, delivered, lost) = Default::default();
-        let mut sums = Self { known, payments, signed, delivered, lost };
+        let (signed, delivered, lost, orders) = Default::default();
+        let mut sums = Self { known, payments, signed, delivered, lost, orders };
         for id in known.repayments.keys() {
             sums.add_repayment(id);
         }
         let losers = sums.lost_sends();
-        sums.lost = sums.lost_liabilities(&losers);
+        sums.orders = sums.paid_orders(&losers);
+        let ordinary = losers.iter().filter(|(send, _)| send.repays.is_none());
+        sums.lost = ordinary.map(|(send, _)| (send.id, sums.lost_liability(send))).collect();
         sums
     }
 
@@ -71,7 +74,8 @@ impl<'a> DebtSums<'a> {
                 list.push(Liability::unpayable(id, to, face));
             }
         }
-        Liabilities { list, held_back: if held_back > 0 { held_back.min(self.unrepaid_shortfalls()) } else { 0 } }
+        let held_back = if held_back > 0 { held_back.min(self.unrepaid_shortfalls()) } else { 0 };
+        Liabilities { list, held_back, orders: self.orders.clone() }
     }
 
     /// See [`kestrel_wallet::View::owing`]. With no statement, it takes all that has not come for owed.
@@ -80,7 +84,9 @@ impl<'a> DebtSums<'a> {
         let Some(send) = self.listed(id).filter(is_rejected) else { return Owing::default() };
         // A lost repayment is no debt of its own, and stands as the send that it names does.
         match send.repays.and_then(|named| self.listed(&named)) {
-            Some(named) if send.judgement.verdict == Verdict::Lost => self.owing_for(&named).of_part(send.cents),
+            Some(named) if send.judgement.verdict == Verdict::Lost => {
+                self.owing_for(&named).of_part(send.amount.cents())
+            }
             _ => self.owing_for(&send),
         }
     }
@@ -90,7 +96,8 @@ impl<'a> DebtSums<'a> {
         let Purpose::Repays { send: named, .. } = purpose else { return is_forfeit_payout(&purpose) };
         let Some((repayment, loser)) = self.listed(send).zip(self.listed(&named)) else { return true };
         let is_payers_loser = named.account == send.account && loser.judgement.verdict == Verdict::Lost;
-        let is_justified = loser.price == repayment.price && self.signed_by(send.account, &named) <= loser.cents;
+        let is_justified =
+            loser.price == repayment.price && self.signed_by(send.account, &named) <= loser.amount.cents();
         !(is_payers_loser && loser.repays.is_none() && is_justified)
     }
 
@@ -98,8 +105,15 @@ impl<'a> DebtSums<'a> {
         let missing = self.missing(send);
         let delivered = self.delivered.get(&send.id).copied().unwrap_or(0);
         if let Some(debt) = self.lost.get(&send.id) {
-            let owed = debt.due.saturating_add(debt.signed.saturating_sub(delivered)).min(missing);
+            let bearer = self.orders.discharged_for(&send.id).map_or(send.id, |rival| rival.send);
+            let owed = debt.due.saturating_add(self.bounced_for(&bearer)).min(missing);
             return Owing { owed, due: owed, repaid: missing - owed };
+        }
+        let claim = self.payments.get(&send.id).and_then(|entry| entry.claim);
+        let is_made_good =
+            |claim: BlockId| claim.account == self.known.owner && self.known.made_good.contains(&claim.seq);
+        if send.has_lost() && claim.is_some_and(is_made_good) {
+            return Owing { owed: 0, due: 0, repaid: missing };
         }
         let due = if send.judgement.verdict == Verdict::Lost { missing } else { 0 };
         let stated = self.known.stated.get(&send.id).copied().unwrap_or(Owing { owed: missing, due, repaid: 0 });
@@ -109,12 +123,20 @@ impl<'a> DebtSums<'a> {
         Owing { owed, due: stated.due.saturating_sub(since).min(owed), repaid }
     }
 
+    /// What the owner's winners have failed to move for the order that one of her sends bears.
+    fn bounced_for(&self, bearer: &BlockId) -> u64 {
+        if let Some(retry) = self.listed(bearer).filter(|send| !send.has_lost()) {
+            return self.owing_for(&retry).owed;
+        }
+        self.signed_by(self.known.owner, bearer).saturating_sub(self.delivered.get(bearer).copied().unwrap_or(0))
+    }
+
     /// What a send has failed to move, less what is written off. A send to its own account misses nothing.
     fn missing(&self, send: &Listed) -> u64 {
         if send.price.0 == send.id.account {
             return 0;
         }
-        self.known.write_off.spared(&send.id, send.cents - send.judgement.moved)
+        self.known.write_off.spared(&send.id, send.amount.cents() - send.judgement.moved)
     }
 
     fn listed(&self, id: &BlockId) -> Option<Listed> {
@@ -124,7 +146,7 @@ impl<'a> DebtSums<'a> {
         Some(Listed {
             id: *id,
             price,
-            cents: terms.amount.cents(),
+            amount: terms.amount,
             judgement: entry.judgement,
             repays: repays.map(|it| it.send),
         })
@@ -147,7 +169,7 @@ impl<'a> DebtSums<'a> {
             return;
         }
         let signed = self.signed.entry((named, id.account)).or_default();
-        *signed = signed.saturating_add(repayment.cents);
+        *signed = signed.saturating_add(repayment.amount.cents());
         let earlier = |send: &BlockId| Some(self.known.repays(send)?.send);
         for send in std::iter::successors(Some(named), earlier).take(DEEPEST_REPAYMENT) {
             let delivered = self.delivered.entry(send).or_default();
@@ -189,43 +211,23 @@ impl<'a> DebtSums<'a> {
         sends
     }
 
-    fn lost_liabilities(&self, sends: &[(Listed, After)]) -> BTreeMap<BlockId, Liability> {
-        let owner = self.known.owner;
-        let role = |send: &Listed| {
-            let Some(named) = send.repays else { return Role::Ordinary(self.signed_by(owner, &send.id)) };
-            match sends.binary_search_by_key(&named, |(send, _)| send.id) {
-                _ if named.account != owner => Role::RepaysForeign,
-                Ok(index) => Role::RepaysLoser(index),
-                Err(_) if self.listed(&named).is_some_and(|named| !named.has_lost()) => Role::RepaysWinner(named.seq),
-                Err(_) => Role::RepaysUnknown,
-            }
-        };
-        let loser = |(send, after): &(Listed, After)| Loser {
-            price: send.price,
-            cents: self.missing(send),
-            after: *after,
-            role: role(send),
-        };
-        let losers = Vec::from_iter(sends.iter().map(loser));
-        let Some(first_fork) = lost::forks(&losers).into_iter().min() else { return BTreeMap::new() };
-        let is_promise = |send: &Listed| !matches!(role(send), Role::RepaysWinner(_) | Role::RepaysForeign);
-        let promise = |send: Listed| Promise {
-            price: send.price,
-            seq: send.id.seq,
-            cents: send.cents,
-            repays: send.repays.is_some(),
-        };
-        let winners = Vec::from_iter(self.winners_from(first_fork).filter(is_promise).map(promise));
+    fn paid_orders(&self, losers: &[(Listed, After)]) -> PaidOrders {
+        let Some(fork) = lost::first_fork(losers) else { return PaidOrders::default() };
+        let winners = Vec::from_iter(self.winners_from(fork).map(|send| self.sent(&send)));
+        let losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.sent(send), *after)));
+        PaidOrders::new(&losers, &winners, |named| self.listed(named).is_none_or(|send| send.has_lost()))
+    }
 
-        let mut liabilities = BTreeMap::new();
-        for ((send, _), Assessment { owed: due, .. }) in sends.iter().zip(lost::assess(&losers, &winners)) {
-            if send.repays.is_none() {
-                let ((to, face), signed) = (send.price, self.signed_by(owner, &send.id));
-                let (kind, optional) = (LiabilityKind::Lost, self.missing(send).saturating_sub(signed) - due);
-                liabilities.insert(send.id, Liability { send: send.id, to, face, kind, due, optional, signed });
-            }
-        }
-        liabilities
+    fn sent(&self, &Listed { id, price: (to, face), amount, repays, .. }: &Listed) -> Sent {
+        let discharge = self.known.discharges.get(&id).copied().map(Purpose::Discharges);
+        Sent { id, to, amount, purpose: repays.map(|send| Purpose::Repays { send, face }).or(discharge) }
+    }
+
+    fn lost_liability(&self, send: &Listed) -> Liability {
+        let ((to, face), signed) = (send.price, self.signed_by(self.known.owner, &send.id));
+        let unrepaid = self.missing(send).saturating_sub(signed);
+        let due = if self.orders.discharged_for(&send.id).is_some() { 0 } else { unrepaid };
+        Liability { send: send.id, to, face, kind: LiabilityKind::Lost, due, optional: unrepaid - due, signed }
     }
 }
 

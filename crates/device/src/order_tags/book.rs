@@ -1,0 +1,99 @@
+//! The order tags that a device keeps for its neighbours.
+//!
+//! The file is never synced for a tag's sake, and a full disk is ignored. If a tag is lost, its payer is asked instead.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use kestrel_lattice::Address;
+use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_wallet::order_tag::OrderTag;
+
+/// The file of order tags.
+pub const ORDER_TAGS_FILE: &str = "order-tags.log";
+/// When it has more than the first number of tags, it keeps the second.
+const MOST_TAGS: usize = 4096;
+const KEPT_TAGS: usize = 3072;
+/// A payer repeats a tag until its payment is saved, so a new one is compared with so many of the latest.
+const RECENT_TAGS: usize = 512;
+
+pub(super) struct TagBook<F> {
+    /// A device that has never had a tag has no file for them.
+    log: Option<RecordLog<F>>,
+    /// Oldest first, each with the address prefix of its payer.
+    tags: Vec<(u64, OrderTag)>,
+}
+
+impl<F: File> TagBook<F> {
+    pub fn open(disk: &mut impl Disk<File = F>) -> Result<Self, Error> {
+        if !disk.names()?.iter().any(|name| name == ORDER_TAGS_FILE) {
+            return Ok(Self { log: None, tags: Vec::new() });
+        }
+        let (log, tags) = RecordLog::open(disk, ORDER_TAGS_FILE.into())?;
+        Ok(Self { log: Some(log), tags })
+    }
+
+    pub fn tags(&self) -> impl Iterator<Item = &OrderTag> {
+        self.tags.iter().map(|(_, tag)| tag)
+    }
+
+    /// After an error the device must stop.
+    pub fn keep(&mut self, disk: &mut impl Disk<File = F>, payer: &Address, tags: &[OrderTag]) -> io::Result<()> {
+        let recent = &self.tags[self.tags.len().saturating_sub(RECENT_TAGS)..];
+        let new = Vec::from_iter(tags.iter().map(|tag| (payer.prefix(), *tag)).filter(|it| !recent.contains(it)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.tags.extend(&new);
+        let is_overfull = self.tags.len() > MOST_TAGS;
+        if is_overfull {
+            self.trim();
+        }
+        if self.log.is_none() {
+            self.log = RecordLog::open::<(u64, OrderTag)>(disk, ORDER_TAGS_FILE.into()).ok().map(|(log, _)| log);
+        }
+        let Some(log) = &mut self.log else { return Ok(()) };
+        if !is_overfull {
+            _ = log.append(&new);
+        } else if let Err(ReplaceError::Fatal(error)) = log.replace(disk, &self.tags) {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Keeps each payer's latest tags, so that one who sends many pushes out only his own.
+    fn trim(&mut self) {
+        let (mut counts, mut ranked) = (BTreeMap::<u64, usize>::new(), Vec::new());
+        for (age, entry) in self.tags.drain(..).rev().enumerate() {
+            let count = counts.entry(entry.0).or_default();
+            *count += 1;
+            ranked.push((*count, age, entry));
+        }
+        ranked.sort_by_key(|(count, age, _)| (*count, *age));
+        ranked.truncate(KEPT_TAGS);
+        ranked.sort_by_key(|(_, age, _)| *age);
+        self.tags.extend(ranked.into_iter().rev().map(|(.., entry)| entry));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+    use kestrel_lattice::{BlockId, Hash};
+    use kestrel_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_tags_pushes_out_no_other_payers() {
+        let (mut disk, key) = (MemoryDisk::default(), Fixture::new(1).key(1));
+        let tag = |seq| OrderTag::new(&key, &BlockId { seq, ..BlockId::FIRST }, Hash::default().into(), None);
+        let mut book = TagBook::open(&mut disk).unwrap();
+        book.keep(&mut disk, &Address([1; 32]), &[tag(0)]).unwrap();
+        for seq in 1..10_000 {
+            book.keep(&mut disk, &Address([2; 32]), &[tag(seq)]).unwrap();
+        }
+        let tags = Vec::from_iter(TagBook::open(&mut disk).unwrap().tags().copied());
+        assert!(tags.len() <= MOST_TAGS && tags.contains(&tag(0)) && tags.contains(&tag(9_999)));
+    }
+}
