@@ -1,17 +1,24 @@
 # Waiting for finality while the ledger is in reach
 
-**This is not in the product.** The code is on the branch `wait-for-finality`.
+**Found by** an independent test under recorded load, and a review of the known issues.
 
-**Problem.** A stall is told "Hand it over" for spent money when its link drops for 12 s, just as its road returns, or while a rival is on its way to another gateway. No check can see those rivals.
+**How it showed.** A stall was told "Hand it over" for spent money when its link dropped for 12 s, just as its road returned, or while a rival was on its way to another gateway.
 
-**Design.** While the ledger is in reach, or was in the last minute, the advice on a new payment is Wait until it is final, for at most 60 s. Then the checks decide.
+**Cause.** The advice went by checks alone, and no check can see those rivals. A stall also counted as cut off within seconds of losing its link.
+
+**Fix.** While the ledger is in reach, or was in the last minute, the advice on a new payment is Wait until it is final, for at most 60 s. Then the checks decide.
 The owner keeps those waits, so one piece of code serves full nodes and light wallets. Claims are not delayed.
+A payment that is still unclaimed when the ledger comes in reach waits too. One that was accepted before does not.
 
-**How far it got.** Of the 334 device tests that concern advice, 26 failed with it, each where it expects a provisional payment to be accepted.
-They were not ported, and the simulations, the browser tests and `bench/travel.py` were not run.
+A neighbour's claim of a route counts as reach, because the route comes seconds before any proof of it, and that was the gap.
 
-**Still to do.**
-- Port those tests. Many share a setup that cuts the ledger off less than a minute before a sale.
-- A payment that is claimed during this wait is exempt from a later wait for a backlog, though it has not been accepted yet.
-- A restart forgets that the ledger was in reach, and that a check was pending. An entry in the wallet log for each payment in doubt would cure that,
-  the [disputes that a restart forgets](doubts-that-expired.md), and the `maybe-claimed` that it forgets. The advice can then be one function of that log and the evidence.
+**Tests.** `crates/device/tests/light/finality_wait.rs`, for both roles. On real processes: `full_stall_accepts_spent_money_with_a_route_to_the_ledger`,
+and `resting_stall_accepts_spent_money`, whose control had been eased to 2 s and has its 12 s again.
+
+The device tests' mesh now begins a minute after its links to the ledger have gone. Otherwise this wait would hide a broken check from every test that requires a payment not to be accepted.
+Tests that need the earlier timing use `Mesh::just_cut_off`. The test of two gateways was expected to fail, and now passes. It looks at the advice and no longer at the claim.
+
+**Cost.**
+- A connected stall waits for finality, and not only for its check.
+- If the ledger is linked and signs nothing, or a liar claims a route to it, each sale waits 60 s.
+- A sale in the first minute after a cut waits for the rest of that minute.

@@ -73,8 +73,7 @@ def waking_stall_accepts_spent_money(binary, trigger):
 @case
 def resting_stall_accepts_spent_money(binary, trigger):
     """A stall and its relay rest, so neither notices that their link has gone. She opens her page and is shown spent
-    money. The link returns 12 s later. In the control her page has been open all along,
-    and it returns after 2 s."""
+    money. The link returns 12 s later. In the control her page has been open all along."""
     with running(binary, "r-G s-r w-G c-G c-w c-s") as mesh:
         stall, cheat, gateway = mesh["s c G"]
         mesh.cut("w-G c-w c-s")
@@ -95,7 +94,7 @@ def resting_stall_accepts_spent_money(binary, trigger):
         mesh.heal("c-s")
         began, seen = time.monotonic(), {}
         while (now := time.monotonic() - began) < 90 and "refuse" not in seen:
-            mesh.cut("s-r", up=now >= (12 if trigger else 2))
+            mesh.cut("s-r", up=now >= 12)
             if advice := stall.entry(send).get("advice"):
                 seen.setdefault(advice, round(now, 1))
             time.sleep(0.1)
@@ -158,6 +157,9 @@ def napping_stall_never_ends_a_check(binary, trigger):
                 break
             if trigger:
                 sleep(stall, 6, stops_clock=True)
+        if entry.get("check") == "unchecked":
+            # The check has ended in time. The ledger was in reach, so the advice also waits up to 60 s for finality.
+            entry = stall.advice(send, max(0, began + 62 - time.monotonic()))
         assert entry, f"the stall does not list the payment: {stall.ask(f'history/{send}')}"
         return entry.get("advice") == "accept", f"after {time.monotonic() - began:.0f} s the advice is {told(entry)}"
 

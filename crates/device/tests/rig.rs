@@ -88,8 +88,16 @@ impl std::ops::IndexMut<usize> for Mesh {
 /// Devices and links.
 impl Mesh {
     /// A device for each letter: `L` is the ledger, `G` a certified node, `A` the agency's, `F` another full node, and `l` a light wallet.
-    /// All have met the ledger and may sign, and none has a link.
+    /// All have met the ledger and may sign, and none has had a link for a minute.
     pub fn new(kinds: &str) -> Self {
+        let mut mesh = Self::just_cut_off(kinds);
+        // Otherwise the wait for finality would hide what the checks say.
+        mesh.wait(60);
+        mesh
+    }
+
+    /// The same a second after the links to the ledger have gone.
+    pub fn just_cut_off(kinds: &str) -> Self {
         let mut mesh = Self {
             town: Town::new(&vec![BALANCE; kinds.len() + 1]),
             now: Duration::ZERO,

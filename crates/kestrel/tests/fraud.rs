@@ -152,6 +152,7 @@ fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) {
     friend.give(&stall, [funds]);
     cheat.give(&stall, [payment]);
     eventually("she has claimed it", || her_money(&stall)["balance"] == 2 * GRANT);
+    eventually("she has been cut off for a minute", || on_her_page(&stall, &paid)["awaits_finality"] == false);
     assert_eq!(on_her_page(&stall, &paid)["advice"], "accept");
     drop(neighbour);
     let _neighbour = cluster.start(4, &[1]);

@@ -176,6 +176,8 @@ pub struct HistoryEntry {
     /// Whether the wallet leaves this payment to the owner unclaimed, because it is risky. It is claimed once it is final
     /// or found to be safe, or by `POST /v1/history/{id}/claim`.
     pub withheld: bool,
+    /// Whether the advice is `wait` because the ledger is in reach, or was in the last minute. That lasts at most 60 s.
+    pub awaits_finality: bool,
     /// Whether `payer_standing` is anything but `good`.
     pub payer_forked: bool,
     /// `good`, or why the payer's provisional money is risky now. `conflict`: her key was used on two phones, and is not cleared
@@ -369,6 +371,7 @@ impl<'a> View<'a> {
             saved: state.saved,
             claimed: state.claimed,
             withheld: is_withheld,
+            awaits_finality: row.awaits_finality,
             payer_forked: state.payer_flag.is_some(),
             payer_standing: Flag::name_or_good(state.payer_flag),
             covered: trace.map(|trace| trace.funds.settled),

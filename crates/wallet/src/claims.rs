@@ -10,8 +10,9 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_sync::{Clock, Meter, Timer};
 
+use crate::finality_wait::FinalityWaits;
 use crate::provenance::Origin;
-use crate::{Check, Trace, View};
+use crate::{Check, LedgerReach, Trace, View};
 
 /// So many payments are traced at a time, so that a heap of small ones cannot hold up the rest.
 const TRACED_AT_ONCE: usize = 256;
@@ -33,6 +34,7 @@ pub(crate) struct Claims {
     /// Whether one of `withheld` had a pending check then.
     awaits_check: bool,
     rate: Meter,
+    pub finality_waits: FinalityWaits,
 }
 
 impl Claims {
@@ -45,6 +47,7 @@ impl Claims {
             withheld_as_of: (0, Duration::ZERO),
             awaits_check: false,
             rate: Meter::new(BURST, Timer::ClaimRefill.period()),
+            finality_waits: FinalityWaits::default(),
         }
     }
 
@@ -63,6 +66,12 @@ impl Claims {
         self.withheld.contains(send)
     }
 
+    /// See [`FinalityWaits::poll`].
+    pub fn follow_ledger(&mut self, clock: &Clock, reach: LedgerReach) {
+        let unclaimed = self.untraced.iter().chain(&self.due).chain(&self.withheld);
+        self.finality_waits.poll(clock, reach, unclaimed.copied());
+    }
+
     /// Has the next review look at a send.
     pub fn trace_again(&mut self, send: BlockId) {
         self.untraced.insert(send);
@@ -71,6 +80,9 @@ impl Claims {
     /// Traces the sends that are new, and the others again if something has changed.
     pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
         for send in new {
+            if !self.is_due(&send) && !self.is_withheld(&send) && !self.untraced.contains(&send) {
+                self.finality_waits.begin(clock, send);
+            }
             self.due.remove(&send);
             self.withheld.remove(&send);
             self.untraced.insert(send);

@@ -22,6 +22,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod claims;
+mod finality_wait;
 pub mod full;
 pub mod history;
 mod identity;
@@ -41,6 +42,7 @@ pub mod succession;
 mod view;
 mod witness;
 
+pub use finality_wait::LedgerReach;
 pub use identity::{Credential, Identity};
 pub use log::{LogEntry, Loss};
 pub use message::{HeadReply, Keep, Message, Receipt};

@@ -81,6 +81,8 @@ pub struct Row {
     pub advice: Option<(Trace, Advice)>,
     /// Whether the wallet has left it unclaimed because it is risky, and [`Owner::claim_anyway`] is the owner's choice.
     pub is_withheld: bool,
+    /// Whether the advice is to wait because the ledger may well decide it within seconds.
+    pub awaits_finality: bool,
 }
 
 impl<'a> Page<'a> {
@@ -193,6 +195,9 @@ impl<'a> Page<'a> {
             state,
             advice,
             is_withheld,
+            awaits_finality: matches!(advice, Some((_, Advice::Wait)))
+                && !state.status.is_final
+                && self.owner.expects_finality(&id),
         }
     }
 
@@ -218,6 +223,7 @@ impl<'a> Page<'a> {
             Advice::Accept if !is_counted && !state.status.is_final => (trace, Advice::Wait),
             // The disk may be an old one, from before this payment was rejected.
             Advice::Accept if !self.owner.has_met_peer() && !state.status.is_final => (trace, Advice::Wait),
+            Advice::Accept if self.owner.expects_finality(send) && !state.status.is_final => (trace, Advice::Wait),
             advice => (trace, advice),
         }
     }

@@ -631,7 +631,7 @@ fn nor_is_the_last_of_1500_from_a_payer_who_stays_linked_and_delivers_none() {
 #[test]
 fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
     const PAYER: usize = 3;
-    let mut mesh = Mesh::new("LGll");
+    let mut mesh = Mesh::just_cut_off("LGll");
     mesh.chain(&[GATEWAY, STALL, PAYER]);
     mesh.wait(15);
     mesh.meddle(|from, to, message| if (from, to) == (GATEWAY, STALL) { Vec::new() } else { vec![message] });
@@ -643,8 +643,9 @@ fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
     mesh.cut_off(STALL);
     mesh.step();
     assert!(mesh.is_applied(STALL, &send));
-    mesh.throughout(4, |mesh| advice(mesh, &send) != Some(Advice::Accept));
-    mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
+    mesh.throughout(4, |mesh| mesh.check(STALL, &send) == Check::Pending && advice(mesh, &send) == Some(Advice::Wait));
+    mesh.within(2, |mesh| mesh.check(STALL, &send) == Check::Unchecked);
+    mesh.within(45, |mesh| advice(mesh, &send) == Some(Advice::Accept));
 }
 
 /// A certified node says that it lacks a payment that it could take, and hears no more from the stall. The payer's earlier

@@ -18,7 +18,7 @@ const LIAR: usize = 3;
 const ROAD: [usize; 8] = [4, 5, 6, 7, 8, 9, 10, 11];
 
 fn mesh(liar: char) -> Mesh {
-    Mesh::new(&format!("LGF{liar}{}", "l".repeat(ROAD.len())))
+    Mesh::just_cut_off(&format!("LGF{liar}{}", "l".repeat(ROAD.len())))
 }
 
 fn build_road(mesh: &mut Mesh) {

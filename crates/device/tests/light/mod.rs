@@ -19,6 +19,7 @@ mod disputes;
 mod earlier_finality;
 mod errands;
 mod final_payments;
+mod finality_wait;
 mod floor;
 mod floor_attacks;
 mod framing;

@@ -1,11 +1,9 @@
 //! Broken promises that have no cure offline. Each test asserts what a user
 //! would want, and is expected to fail. `journal/no-cure-offline.md` has the arguments.
 
-use std::time::Duration;
-
 use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Verdict};
-use kestrel_wallet::{Check, Order};
+use kestrel_wallet::Order;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -42,44 +40,6 @@ fn a_cheat_gets_no_sale_from_a_stall_that_is_cut_off() {
     reconnect(&mut mesh);
     assert!([first, second].iter().any(|send| mesh.verdict(LEDGER, send) == Some(Verdict::Lost)));
     assert!(!both_took_it, "a stall took money that was spent");
-}
-
-/// The ledger holds the first half and no rival, and that half still loses. So to wait for the ledger's word would not help its stall.
-#[test]
-#[should_panic(expected = "both halves of a double spend were passed")]
-fn two_gateways_do_not_each_pass_half_of_a_double_spend() {
-    let (mut mesh, other_gateway) = (Mesh::new("LGlllG"), 5);
-    let old = mesh.backup(PAYER);
-    let mut halves = [STALL, OTHER].map(|stall| {
-        mesh.start_from(PAYER, old.copy());
-        mesh.join(PAYER, stall);
-        mesh.within(60, |mesh| mesh[PAYER].may_sign());
-        let send = mesh.pay(PAYER, stall, BALANCE);
-        mesh.cut_off(PAYER);
-        mesh.step();
-        (send, stall, mesh.backup(PAYER))
-    });
-    halves.sort_by_key(|(send, ..)| send.hash);
-    let [(winner, second_stall, second_phone), (loser, first_stall, first_phone)] = halves;
-    mesh.chain(&[STALL, GATEWAY, LEDGER, other_gateway, OTHER]);
-    for gateway in [GATEWAY, other_gateway] {
-        mesh.delay(gateway, LEDGER, Duration::from_millis(350));
-        mesh.delay(LEDGER, gateway, Duration::from_millis(350));
-    }
-    mesh.wait(30);
-
-    mesh.is_settling = false;
-    mesh.start_from(PAYER, first_phone);
-    mesh.join(PAYER, first_stall);
-    mesh.within(5, |mesh| mesh.is_applied(LEDGER, &loser) && mesh.check(first_stall, &loser) == Check::Passed);
-    mesh.start_from(PAYER, second_phone);
-    mesh.join(PAYER, second_stall);
-    let mut both_passed = false;
-    mesh.within(5, |mesh| {
-        both_passed |= mesh.is_claimed(second_stall, &winner);
-        mesh.verdict(LEDGER, &loser) == Some(Verdict::Lost)
-    });
-    assert!(!both_passed, "both halves of a double spend were passed");
 }
 
 #[test]

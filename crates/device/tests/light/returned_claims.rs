@@ -16,7 +16,7 @@ const TOLD: u64 = BALANCE + 272 - 389;
 /// She is paid, claims and pays. Her chain comes back from her witness, and only the payer has the send.
 fn get_claim_back(kinds: &str, has_ledger: bool) -> (Mesh, BlockId) {
     println!("{kinds}, with the ledger: {has_ledger}");
-    let mut mesh = Mesh::new(kinds);
+    let mut mesh = Mesh::just_cut_off(kinds);
     let old = mesh.backup(OWNER);
     mesh.join(PAYER, OWNER);
     let income = mesh.pay(PAYER, OWNER, 272);

@@ -213,7 +213,7 @@ fn a_start_as_a_light_wallet_does_not_strand_a_payment_that_only_the_stand_in_ho
     let mut mesh = new_node("LGFl");
     mesh.cut_off(OWNER);
     mesh.join(OWNER, OTHER);
-    mesh.wait(10);
+    mesh.wait(60);
     let send = mesh.pay(OTHER, OWNER, 50);
     mesh.within(20, |mesh| advice(mesh, &send) == Some(Advice::Accept));
     assert!(mesh[OWNER].lattice().find(&send).is_none());

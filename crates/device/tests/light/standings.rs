@@ -48,6 +48,7 @@ fn town(stall: char) -> Mesh {
     let mut mesh = Mesh::new(&format!("LG{stall}l"));
     mesh.is_settling = false;
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.wait(1);
     mesh
 }
 
@@ -69,7 +70,9 @@ fn advice_on_new_payment(mesh: &mut Mesh, payer: usize) -> (Advice, Origin) {
     let send = mesh.town.send(payer, STALL, 7);
     mesh.publish_to(GATEWAY);
     mesh.publish_to(STALL);
-    mesh.within(60, |mesh| mesh.is_applied(STALL, &send) && advice(mesh, STALL, &send).unwrap().0 != Advice::Wait);
+    mesh.within(60, |mesh| mesh.is_applied(STALL, &send) && mesh.check(STALL, &send) != kestrel_wallet::Check::Pending);
+    // This ledger signs nothing, so the wait for finality runs out.
+    mesh.within(61, |mesh| advice(mesh, STALL, &send).unwrap().0 != Advice::Wait);
     mesh.wait(2);
     advice(mesh, STALL, &send).unwrap()
 }
@@ -167,6 +170,7 @@ fn a_wiped_stall_that_forks_by_being_paid_is_cleared_and_carries_her_standing_to
         // A full node needs no standing to clear her.
         assert_eq!(flag(&mesh, NEIGHBOUR, STALL), if kind == 'l' { Some(Flag::Conflict) } else { None });
 
+        mesh.wait(60);
         mesh.join(STALL, NEIGHBOUR);
         let send = mesh.pay(STALL, NEIGHBOUR, 100);
         mesh.within(60, |mesh| advice(mesh, NEIGHBOUR, &send) == Some(ACCEPTED));
@@ -244,6 +248,7 @@ fn a_good_standing_does_not_cover_a_payment_on_a_branch_that_the_ledger_did_not_
     for stall in ['l', 'F'] {
         let mut mesh = town(stall);
         mesh.cut(LEDGER, GATEWAY);
+        mesh.wait(70);
         let replayed = mesh.town.send(PAYER, STALL, 300);
         mesh.publish_to(GATEWAY);
         mesh.publish_to(STALL);

@@ -129,6 +129,7 @@ impl Owner {
         // The other store may bring a head that only the ledger's key vouches for.
         (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
         self.authorship = earlier.authorship;
+        self.claims.finality_waits = earlier.claims.finality_waits;
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
@@ -306,6 +307,16 @@ impl Owner {
         }
         let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.cents);
         relied_on.saturating_sub(loss.moved)
+    }
+
+    /// Tells her whether the ledger is in reach. Call it before each [`Owner::poll`].
+    pub fn follow_ledger(&mut self, clock: &kestrel_sync::Clock, reach: crate::LedgerReach) {
+        self.claims.follow_ledger(clock, reach);
+    }
+
+    /// Whether this payment is new, and the ledger may well decide it within seconds.
+    pub(crate) fn expects_finality(&self, send: &BlockId) -> bool {
+        self.claims.finality_waits.is_running(send)
     }
 
     /// Whether she is about to claim this send.

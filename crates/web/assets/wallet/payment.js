@@ -98,6 +98,7 @@ export function reasons(payment) {
     funds(payment),
     origin(payment, has),
     replay(payment),
+    payment.awaits_finality && h("li.care.finality", {}, icon("wait"), t("check-finality")),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
     payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, movedBy(payment)) }, limit)),
   ];

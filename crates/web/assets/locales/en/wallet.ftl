@@ -151,6 +151,7 @@ advice-refuse = Do not hand over
 advice-unknown = Cannot tell now
 check-saved = Saved on both phones
 check-unsaved = Not saved on your phone
+check-finality = Waiting for it to become final. This wait lasts a minute at most.
 check-waiting = Still waiting: the payer’s money is not checked yet
 check-confirmed = Confirmed: an agency-approved phone says that the payer had this money. Your phone has not seen the proof.
 check-proved = Proved: your phone has seen that the payer had this money

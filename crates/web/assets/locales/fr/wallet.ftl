@@ -151,6 +151,7 @@ advice-refuse = Ne remettez rien
 advice-unknown = Impossible à dire
 check-saved = Enregistré sur les deux téléphones
 check-unsaved = Pas enregistré sur votre téléphone
+check-finality = En attente qu’il devienne définitif. Cette attente dure une minute au plus.
 check-waiting = En attente : l’argent du payeur n’est pas encore vérifié
 check-confirmed = Confirmé : un téléphone agréé dit que le payeur avait cet argent. Votre téléphone n’en a pas vu la preuve.
 check-proved = Prouvé : votre téléphone a vu que le payeur avait cet argent

@@ -1,0 +1,117 @@
+//! While the ledger is in reach, or was in the last minute, "Hand it over" waits for finality.
+
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_wallet::Check;
+use kestrel_wallet::history::Advice;
+
+use super::behind::{advice, is_accepted};
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const STALL: usize = 2;
+const PAYER: usize = 3;
+const OTHER: usize = 4;
+
+/// A light stall and a full one, each beside a gateway.
+fn towns() -> [Mesh; 2] {
+    ["LGll", "LGFl"].map(|kinds| {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        mesh.wait(10);
+        mesh
+    })
+}
+
+fn pay_stall(mesh: &mut Mesh) -> BlockId {
+    mesh.join(PAYER, STALL);
+    mesh.pay(PAYER, STALL, 49)
+}
+
+#[test]
+fn a_connected_stall_accepts_a_payment_as_soon_as_it_is_final() {
+    for mut mesh in towns() {
+        let send = pay_stall(&mut mesh);
+        mesh.within(5, |mesh| {
+            assert_eq!(is_accepted(mesh, STALL, &send), mesh.is_final(STALL, &send));
+            mesh.is_final(STALL, &send)
+        });
+    }
+}
+
+#[test]
+fn the_checks_decide_after_a_minute_if_the_ledger_signs_nothing() {
+    for mut mesh in towns() {
+        mesh.is_settling = false;
+        let send = pay_stall(&mut mesh);
+        mesh.within(1, |mesh| mesh.is_claimed(STALL, &send));
+        mesh.throughout(59, |mesh| advice(mesh, STALL, &send) == Some(Advice::Wait));
+        mesh.within(2, |mesh| is_accepted(mesh, STALL, &send));
+    }
+}
+
+#[test]
+fn a_stall_whose_link_drops_for_under_a_minute_does_not_accept_spent_money() {
+    for mut mesh in towns() {
+        mesh.cut(GATEWAY, STALL);
+        mesh.town.pay(PAYER, 4, BALANCE);
+        mesh.publish_to(LEDGER);
+        let send = pay_stall(&mut mesh);
+        mesh.throughout(50, |mesh| !is_accepted(mesh, STALL, &send));
+        mesh.join(GATEWAY, STALL);
+        mesh.within(10, |mesh| {
+            assert!(!is_accepted(mesh, STALL, &send));
+            advice(mesh, STALL, &send) == Some(Advice::Refuse)
+        });
+    }
+}
+
+#[test]
+fn a_stall_that_has_been_cut_off_for_a_minute_does_not_wait_even_once_the_road_is_back() {
+    for mut mesh in towns() {
+        mesh.cut(GATEWAY, STALL);
+        mesh.wait(61);
+        let send = pay_stall(&mut mesh);
+        mesh.within(1, |mesh| is_accepted(mesh, STALL, &send));
+        mesh.is_settling = false;
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(1);
+        mesh.throughout(10, |mesh| is_accepted(mesh, STALL, &send));
+    }
+}
+
+/// The ledger holds the first half and no rival, and that half still loses.
+#[test]
+fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
+    let (mut mesh, other_gateway) = (Mesh::new("LGlllG"), 5);
+    let old = mesh.backup(PAYER);
+    let mut halves = [STALL, OTHER].map(|stall| {
+        mesh.start_from(PAYER, old.copy());
+        mesh.join(PAYER, stall);
+        mesh.within(60, |mesh| mesh[PAYER].may_sign());
+        let send = mesh.pay(PAYER, stall, BALANCE);
+        mesh.cut_off(PAYER);
+        mesh.step();
+        (send, stall, mesh.backup(PAYER))
+    });
+    halves.sort_by_key(|(send, ..)| send.hash);
+    let [(winner, second_stall, second_phone), (loser, first_stall, first_phone)] = halves;
+    mesh.chain(&[STALL, GATEWAY, LEDGER, other_gateway, OTHER]);
+    for gateway in [GATEWAY, other_gateway] {
+        mesh.delay(gateway, LEDGER, Duration::from_millis(350));
+        mesh.delay(LEDGER, gateway, Duration::from_millis(350));
+    }
+    mesh.wait(30);
+
+    mesh.is_settling = false;
+    mesh.start_from(PAYER, first_phone);
+    mesh.join(PAYER, first_stall);
+    mesh.within(5, |mesh| mesh.is_applied(LEDGER, &loser) && mesh.check(first_stall, &loser) == Check::Passed);
+    mesh.start_from(PAYER, second_phone);
+    mesh.join(PAYER, second_stall);
+    mesh.throughout(5, |mesh| !is_accepted(mesh, first_stall, &loser));
+    mesh.is_settling = true;
+    mesh.within(10, |mesh| is_accepted(mesh, second_stall, &winner));
+    assert_eq!(advice(&mut mesh, first_stall, &loser), Some(Advice::Refuse));
+}
