@@ -44,6 +44,7 @@ def code_of(payer, payment):
 def out_of_range(mesh, links, *phones):
     mesh.cut(links)
     need(lambda: not any(phone.call("wallet")["peers"] for phone in phones), "end of the links")
+    time.sleep(60)  # until no sale waits for finality
 
 
 def come_in_range(phone, other):
