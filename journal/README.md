@@ -263,6 +263,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A payment that counted just as the last link went was accepted with no wait](check-as-the-last-link-goes.md) |
 | | [A payer's newer leaf undid a failed check](check-undone-by-a-newer-leaf.md) |
 | | [Closing orders outlived their reasons](replicated-closing-orders.md) |
+| N9 | [The upgrade wrote losses off by a guess](write-off-review.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [What has no cure offline](no-cure-offline.md) |

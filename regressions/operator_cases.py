@@ -64,13 +64,6 @@ def start(*nodes):
         node.ready()
 
 
-def change_program(mesh, binary):
-    """Every later start and command uses this program."""
-    for node in mesh.nodes.values():
-        node.binary.write_text(node.binary.read_text().replace(f'"{mesh.binary}"', f'"{binary}"'))
-    mesh.binary = binary
-
-
 @contextlib.contextmanager
 def postgres():
     """The URL of an empty database on a server of its own."""
@@ -231,66 +224,6 @@ def second_process_closes_to_the_heir_that_the_agency_has_corrected(binary, trig
             need(lambda: len(heirs()) > closed, "next closing", 60)
             time.sleep(0.3)
         return "wrong" not in heirs(), f"the accounts are closed to {heirs()}"
-
-
-@case
-def lost_disk_of_a_mirrored_ledger_writes_off_a_new_debt(binary, trigger):
-    """The network is upgraded, and the agency's uplink is down. A restored phone forks, and so owes a stall 30.00.
-
-    The ledger, which has a mirror, is killed. With the trigger its first disk is lost. Then the agency's uplink
-    returns. The rejection came after the upgrade, so it is a debt, and the solvent payer must repay it.
-    """
-    with running(os.environ["KESTREL_4DD88E3A"], "A-G t-G s-G q-G t-q") as mesh:
-        payer, other, stall, ledger = mesh["t s q L"]
-        for node in mesh.nodes.values():
-            node.stop()
-        change_program(mesh, binary)
-        ledger.flags += ["--mirror", mesh.folder / "mirror"]
-        mesh.cut("A-L A-G")
-        for node in mesh.nodes.values():
-            node.start()
-        need(lambda: len((ledger.call("settlement") or {}).get("awaited_gateways", [])) == 1, "wait for the agency")
-        ok(mesh, "settlement", "overrule", "--data", ledger.data)
-        other.see_final(payer.pay(other, 1))
-        payer.back_up()
-        payer.ready()
-
-        mesh.cut("t-G q-G")
-        lost = payer.pay(stall, 3000)
-        has(stall, GRANT + 3000)
-        mesh.cut("t-q")
-        mesh.heal("t-G")
-        payer.restart("old")
-        other.see_final(payer.pay(other, 7))
-        mesh.heal("q-G t-q")
-        assert ledger.see_final(lost)["verdict"] == "lost"
-        settled(stall)
-        time.sleep(5)
-
-        ledger.restart("empty" if trigger else None)
-        ledger.ready()
-        mesh.heal()
-        final = poll(lambda: stall.money().get("final"), lambda cents: cents == GRANT + 3000, 60)
-        debts = mesh.short(ok(mesh, "debts", "--data", payer.data))
-        return final == GRANT + 3000, f"the stall has {final - GRANT} of her 3000 cents. The payer is told: {debts}"
-
-
-@case
-def first_upgrade_step_cannot_be_followed(binary, trigger):
-    """CHANGELOG.md says to stop the ledger first, then to export from its folder, and never to start it again.
-
-    The earlier release does both. The control exports before it stops the ledger. Once the CHANGELOG gives other steps,
-    follow those.
-    """
-    changelog = (Path(rig.__file__).resolve().parents[1] / "CHANGELOG.md").read_text()
-    stops_first = "**First stop the ledger.** Still with the earlier version, export from its folder" in changelog
-    with running(os.environ["KESTREL_4DD88E3A"], "a-G b-G") as mesh:
-        a, b, ledger = mesh["a b L"]
-        a.see_final(a.pay(b, 1))
-        if trigger and stops_first:
-            ledger.stop()
-        done = mesh.run("export", "last", "--network", "network.json", "--data", ledger.data.name)
-        return not done.returncode, f"the export exits with {done.returncode}: {done.stdout}{done.stderr}"
 
 
 @case

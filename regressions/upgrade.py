@@ -2,24 +2,26 @@
 """What the previous release has paid is not paid again, and what it could not pay is. See fixtures/README.md."""
 
 import contextlib
+import re
+import shlex
 import shutil
 import time
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.waiting import poll
-from rigs.world import GRANT, running
+from rigs.waiting import need, poll
+from rigs.world import GRANT, has, running, settled
 
-FIXTURE = Path(__file__).resolve().parent / "fixtures/compensated-4dd88e3a.tar.xz"
+HERE = Path(__file__).resolve().parent
 FIXTURE_TIME = 1799408487
 
 
 @contextlib.contextmanager
-def stopped_old_mesh(binary):
-    with running(binary, "A-G t-G s-G u-G q-G", off="L A G t s u q") as mesh:
+def stopped_old_mesh(binary, fixture="compensated-4dd88e3a", more_links=""):
+    with running(binary, f"A-G t-G s-G u-G q-G {more_links}", off="L A G t s u q") as mesh:
         for folder in ("all", "ledger", "node-A", "node-G", "keys"):
             shutil.rmtree(mesh.folder / folder)
-        shutil.unpack_archive(FIXTURE, mesh.folder)
+        shutil.unpack_archive(HERE / f"fixtures/{fixture}.tar.xz", mesh.folder)
         for node in mesh.nodes.values():
             key = node.flags[node.flags.index("--key") + 1]
             node.address = mesh.run("key", "address", "--key", key).stdout.strip()
@@ -136,6 +138,115 @@ def cash_out_after_the_upgrade_is_held_with_the_earlier_ones(binary, trigger):
         owed = poll(lambda: agency.ask("cash-outs")[1].get("owed"), seconds=45) or []
         rows = [(row["cents"], row["held"]) for row in owed]
         return rows == [(100, "no-bank")], f"the page lists {rows}"
+
+
+@case
+def lost_disk_of_a_mirrored_ledger_writes_off_a_new_debt(binary, trigger):
+    """The network is upgraded, and the agency's node is off. A restored phone forks, and so owes a stall 30.00.
+
+    The ledger, which has a mirror, is killed. With the trigger its first disk is lost. Then the agency's node starts.
+    The rejection came after the upgrade, so it is a debt, and the solvent payer must repay it.
+    """
+    with stopped_old_mesh(binary, more_links="s-t") as mesh:
+        payer, stall, other, ledger = mesh["s t G L"]
+        ledger.flags += ["--mirror", mesh.folder / "mirror"]
+        start(mesh, "L G s t")
+        need(lambda: len((ledger.call("settlement") or {}).get("awaited_gateways", [])) == 1, "wait for the agency")
+        need(lambda: not mesh.run("settlement", "overrule", "--data", ledger.data).returncode, "overrule")
+        other.see_final(payer.pay(other, 1))
+        settled(stall)
+        wanted = stall.money()["balance"] + 3000
+        payer.back_up()
+        payer.ready()
+
+        mesh.cut("s-G t-G")
+        lost = payer.pay(stall, 3000)
+        has(stall, wanted)
+        mesh.cut("s-t")
+        payer.kill()
+        for guard in (mesh.folder / "keys").glob(f"{Path(payer.flags[payer.flags.index('--key') + 1]).stem}.*guard"):
+            shutil.rmtree(guard)
+        mesh.heal("s-G")
+        payer.restart("old")
+        other.see_final(payer.pay(other, 7))
+        mesh.heal()
+        assert ledger.see_final(lost)["verdict"] == "lost"
+        settled(stall)
+        time.sleep(5)
+
+        ledger.restart("empty" if trigger else None)
+        ledger.ready()
+        start(mesh, "A")
+        final = poll(lambda: stall.money().get("final"), lambda cents: cents == wanted, 60)
+        return final == wanted, f"the stall has {final} cents, where {wanted} is right"
+
+
+def follow_changelog(mesh, unpaid_losses):
+    """Runs the commands of the upgrade's first steps. Returns what each printed, by its first word."""
+    steps = (HERE.parent / "CHANGELOG.md").read_text().split("### Upgrade steps for operators\n")[1].split("\n\n")[0]
+    places = {"relief/ledger": mesh.nodes["L"].data, "relief/agency": mesh.nodes["A"].data}
+    printed = {}
+    for step in steps.splitlines():
+        if "**Start " in step:
+            start(mesh, "L A G t s u q")
+            for node in mesh["L A"]:
+                node.ready()
+            need(lambda: mesh.nodes["A"].call("write-off"), "write-off")
+        for command in re.findall(r"`kestrel ([^`]* --(?:data|network) [^`]*)`", step):
+            for send in unpaid_losses(printed["write-off"]) if "SEND" in command else [None]:
+                words = [{**places, "SEND": send}.get(it, it.removeprefix("relief/")) for it in shlex.split(command)]
+                done = mesh.run(*words)
+                if done.returncode:
+                    return {"failure": f"kestrel {command}: {done.stderr}"}
+                printed[words[0]] = done.stdout
+    return printed
+
+
+@case
+def first_upgrade_step_cannot_be_followed(binary, trigger):
+    """The changelog's steps begin with a stopped network of 4dd88e3a, and need that release no more.
+
+    The loss of `s` is listed. With the trigger the operator says that it is still owed, and else that it was paid.
+    """
+    with stopped_old_mesh(binary) as mesh:
+        (stall,) = mesh["s"]
+
+        def unpaid_losses(listed):
+            (send,) = re.findall(rf"(\S+) to {stall.address}: lost 30.00, written off 30.00, granted since 30", listed)
+            return [send, send] if trigger else []
+
+        printed = follow_changelog(mesh, unpaid_losses)
+        if not {"backup", "write-off", "export", "audit"} <= printed.keys():
+            return False, f"the steps gave {printed}"
+        if not trigger:
+            return is_not_repaid(mesh)
+        poll(lambda: stall.money().get("final", 0) >= GRANT + 6000, seconds=60)
+        time.sleep(10)
+        balances = [node.money()["balance"] for node in mesh["t s"]]
+        return balances == [GRANT - 3007, GRANT + 6000], f"the payer and the stall have {balances}"
+
+
+@case
+def upgrade_forgets_a_waiting_order_or_the_quota(binary, trigger):
+    """The changelog's steps are followed on a network of a973a480, where a corrected order waits for the quota.
+
+    With the trigger the agency's node has lost its orders, so that only the ledger's notes have them.
+    """
+    with stopped_old_mesh(binary, "closings-a973a480") as mesh:
+        old, heir, agency, ledger = mesh["q G A L"]
+        mesh.pass_hours(1)
+        ledger.flags += ["--daily-closings", "1"]
+        if trigger:
+            (agency.data / "closing-orders.log").unlink()
+        printed = follow_changelog(mesh, lambda _: [])
+        if "audit" not in printed:
+            return False, f"the steps gave {printed}"
+        is_written_off, balances = is_not_repaid(mesh)
+        waiting = agency.call(f"closings/{old.address}")
+        mesh.pass_hours(25)
+        closed = poll(lambda: ledger.call(f"closings/{old.address}"), seconds=60) or {}
+        seen = (waiting["state"], closed.get("heir"), closed.get("forwarded"))
+        return is_written_off and seen == ("over-quota", heir.address, GRANT + 3000), mesh.short(f"{seen}; {balances}")
 
 
 if __name__ == "__main__":

@@ -41,6 +41,7 @@ pub mod range;
 mod shortfalls;
 pub mod spreadsheet;
 mod statement;
+pub mod written_off;
 
 pub use allowance::{Allowance, Exhausted};
 pub use caps::{CapSearch, Caps};

@@ -349,9 +349,7 @@ fn an_earlier_versions_losses_must_list_whoever_held_the_bad_money_last() {
     assert_eq!(audit.check_earlier_losses(&file(&[(trader, 100)])), Err(Finding::OmittedLoss(stall, 60)));
 }
 
-/// The lower bound is zero for an account with a block that is not final. See journal/upgrade-write-off.md.
 #[test]
-#[should_panic(expected = "the audit only warns")]
 fn an_earlier_versions_losses_must_list_a_victim_who_awaits_another_payment() {
     let mut town = town();
     town.pay(CHEAT, 4, 100);
@@ -360,5 +358,19 @@ fn an_earlier_versions_losses_must_list_a_victim_who_awaits_another_payment() {
     town.anchor();
     let audit = audit_of_old_network(&town);
     assert_eq!(audit.unlisted_earlier_losses(""), [(town.heads[4].account, 100)].into());
+    assert!(audit.check_earlier_losses("").is_err(), "the audit only warns");
+}
+
+/// The lower bound is zero for an account with both a short send and an open claim. See journal/upgrade-write-off.md.
+#[test]
+#[should_panic(expected = "the audit only warns")]
+fn an_earlier_versions_losses_must_list_a_victim_whose_own_send_waits() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+    town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
+    town.anchor();
+    town.send(4, 3, 20);
+    let audit = audit_of_old_network(&town);
     assert!(audit.check_earlier_losses("").is_err(), "the audit only warns");
 }

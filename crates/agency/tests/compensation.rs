@@ -1,5 +1,7 @@
 //! Compensation, on lattices that are built by hand. The wallets here pay what is due, as real ones do.
 
+mod written_off;
+
 use kestrel_agency::compensation::{Plan, Terms};
 use kestrel_agency::{CapSearch, Forfeit, LossSearch};
 use kestrel_lattice::debts::{Debts, WriteOff, up_to};
@@ -300,7 +302,6 @@ fn a_loss_that_an_earlier_version_listed_is_not_paid_again() {
 
 /// Its blocks are those of a grant that has nothing to do with the loss. See journal/upgrade-write-off.md.
 #[test]
-#[should_panic(expected = "the stall is paid twice")]
 fn a_loss_that_was_paid_by_hand_before_it_was_final_is_not_paid_again() {
     assert_eq!(balance_after_an_upgrade(false), 100, "the stall is paid twice");
 }
@@ -377,20 +378,6 @@ fn a_grant_that_is_larger_than_her_loss_is_not_taken_for_its_compensation() {
     assert_eq!(compensation_after_a_grant_before_her_late_send(31), 20);
 }
 
-/// Its blocks are those of a capped compensation. See journal/upgrade-write-off.md.
-#[test]
-#[should_panic(expected = "the victim pays from her grant")]
-fn a_smaller_grant_is_not_taken_for_compensation() {
-    assert_eq!(compensation_after_a_grant_before_her_late_send(25), 20, "the victim pays from her grant");
-}
-
-/// Its blocks are those of the next test's top-up.
-#[test]
-#[should_panic(expected = "the stall is paid for one sale")]
-fn a_second_purchase_before_the_upgrade_is_not_taken_for_a_top_up() {
-    assert_eq!(balances_after_a_repeated_send(), [0, 40], "the stall is paid for one sale");
-}
-
 #[test]
 fn a_victim_who_paid_the_missing_money_by_hand_before_the_upgrade_keeps_her_repayment() {
     assert_eq!(balances_after_a_repeated_send(), [20, 20]);
@@ -456,13 +443,6 @@ fn compensation_for_a_send_that_was_missing_at_the_upgrade(has_later_grant: bool
 #[test]
 fn a_send_that_was_missing_at_the_upgrade_and_then_loses_is_paid() {
     assert_eq!(compensation_for_a_send_that_was_missing_at_the_upgrade(false), 30);
-}
-
-/// To the ledger that looks like a loser which its backup lacks, and its compensation. See journal/upgrade-write-off.md.
-#[test]
-#[should_panic(expected = "the stall is never paid")]
-fn a_missing_send_is_paid_though_its_payee_has_had_a_grant_since() {
-    assert_eq!(compensation_for_a_send_that_was_missing_at_the_upgrade(true), 30, "the stall is never paid");
 }
 
 #[test]

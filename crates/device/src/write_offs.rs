@@ -3,7 +3,9 @@
 //! There is one [`WriteOff`], and until a device has it, its owner repays nothing.
 //!
 //! 1. The ledger lists the final rejections, just before it signs its first checkpoint, and gives that list to the agency's node.
+//!    That checkpoint's entry keeps the list, so that it outlasts the ledger's folder.
 //! 2. The agency's node signs it, so that a stolen ledger key can forgive nothing. Devices offer it on each new link, and keep it for good.
+//! 3. A person may find that a listed loss was never made good. The agency's node then signs an amended one, which replaces it.
 //!
 //! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
 
@@ -77,12 +79,12 @@ impl WriteOffs {
             return;
         }
         let Some(report) = full.settlement() else { return };
-        if self.stored.own_list.is_none() && report.state == SettlementState::Signing {
+        if report.write_off.is_none() && self.stored.own_list.is_none() && report.state == SettlementState::Signing {
             self.stored.own_list = Some(WriteOff::of(&full.lattice));
             let saved = self.save(&mut cx.disk);
             cx.note_sync(saved);
         }
-        let Some(list) = &self.stored.own_list else { return };
+        let Some(list) = report.write_off.as_deref().or(self.stored.own_list.as_ref()) else { return };
         let agencies = cx.neighbours.iter().filter(|(_, it)| it.key == *role.network().agency());
         for peer in Vec::from_iter(agencies.map(|(peer, _)| *peer)) {
             if !peer.is_circuit() && self.supplied.insert(peer) {
@@ -162,6 +164,21 @@ impl<D: Disk> Device<D> {
     /// Whether the network is older than debts, and this device has yet to get its write-off.
     pub fn awaits_write_off(&self) -> bool {
         self.write_offs.is_awaited(&self.role)
+    }
+
+    /// On the agency's node, signs and spreads a write-off in which a person has reinstated some debts.
+    pub fn amend_write_off(&mut self, amended: WriteOff) {
+        if self.write_offs.stored.signed.as_ref().is_some_and(|(held, _)| amended.replaces(held)) {
+            let signature = self.cx.identity.key.sign(Domain::WriteOff, &amended.digest(self.role.network()));
+            self.write_offs.hold(&mut self.cx, &mut self.role, amended, signature);
+            self.sleep.has_news = true;
+        }
+    }
+
+    /// The write-off that the agency has signed, or else the list that this ledger has made.
+    pub fn known_write_off(&self) -> Option<&WriteOff> {
+        let Stored { own_list, signed } = &self.write_offs.stored;
+        signed.as_ref().map(|(signed, _)| signed).or(own_list.as_ref())
     }
 
     /// The write-off that it holds, with the agency's signature.

@@ -11,13 +11,13 @@ use kestrel_node::HeldOrder;
 
 use crate::database::{Note, NoteCache};
 use crate::decisions::{ClosingRecord, Decisions, DecisionsRead};
-use crate::{Database, DatabaseError, Entry, Notes, Settings};
+use crate::{Entry, Notes, Settings};
 
 const MINUTES_A_DAY: u32 = 24 * 60;
 
 /// The latest order for each account, and the closings that count against the quota.
 #[derive(Default)]
-pub struct ClosingBook {
+pub(crate) struct ClosingBook {
     orders: BTreeMap<Address, HeldOrder>,
     /// When each was closed, in minutes since 1970.
     closed: BTreeMap<Address, u32>,
@@ -25,10 +25,9 @@ pub struct ClosingBook {
 
 impl ClosingBook {
     /// Adds what the database of an earlier ledger key has. That may be an old backup, so the agency must confirm each order.
-    pub fn inherit(&mut self, database: &mut dyn Database) -> Result<(), DatabaseError> {
-        let tip = database.tip()?.number;
-        let recorded = DecisionsRead::from_database(database, 0, tip)?.closings.into_iter().map(|(_, record)| record);
-        for record in recorded.chain([from_notes(&database.notes()?, database.network())]) {
+    pub fn inherit(&mut self, read: &DecisionsRead, notes: &Notes, network: &Network) {
+        let recorded = read.closings.iter().map(|(_, record)| record.clone());
+        for record in recorded.chain([from_notes(notes, network)]) {
             for order in record.orders {
                 let account = order.instruction.account;
                 let merged = merge(self.orders.get(&account), order);
@@ -36,7 +35,6 @@ impl ClosingBook {
             }
             self.closed.extend(record.closed);
         }
-        Ok(())
     }
 
     pub(crate) fn record(&self, first_needed: u64) -> Option<ClosingRecord> {
@@ -260,6 +258,6 @@ impl Closings {
             book.orders.extend(self.unrecorded.orders.iter().take(self.most_blocks));
         }
         let first_needed = self.recorded_in.values().copied().fold(number, u64::min);
-        Decisions { earlier: self.last_record, closings: book.record(first_needed) }
+        Decisions { earlier: self.last_record, closings: book.record(first_needed), ..Decisions::default() }
     }
 }

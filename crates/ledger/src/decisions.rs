@@ -1,23 +1,56 @@
-//! What entries record besides blocks: the agency's closing orders, and the use of their quota.
+//! What entries record besides blocks: the agency's closing orders, the use of their quota, and the upgrade's write-off.
 //!
 //! These decide something irreversible, so they are replicated exactly as checkpoints are. Few entries have any, and each
 //! entry names the last before it that has. A process follows those links back from the tip before it signs.
 
 use std::fmt;
+use std::sync::Arc;
 
 use kestrel_lattice::Address;
+use kestrel_lattice::debts::WriteOff;
 use kestrel_node::HeldOrder;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::closings::ClosingBook;
+use crate::write_off::WriteOffRecord;
 use crate::{Database, DatabaseError, Entry};
 
 /// One entry's part.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Decisions {
-    /// The number of the last entry before this one that has a record, or 0.
+    /// The number of the last entry before this one that has a record of closings, or 0.
     pub earlier: u64,
     pub closings: Option<ClosingRecord>,
+    pub write_off: WriteOffRecord,
+}
+
+/// The decisions that a new ledger key takes over.
+#[derive(Default)]
+pub struct InheritedDecisions {
+    closings: ClosingBook,
+    write_off: Option<Arc<WriteOff>>,
+}
+
+impl InheritedDecisions {
+    /// Adds those in the database of an earlier key.
+    pub fn inherit(&mut self, database: &mut dyn Database) -> Result<(), DatabaseError> {
+        let tip = database.tip()?.number;
+        let read = DecisionsRead::from_database(database, 0, tip)?;
+        self.closings.inherit(&read, &database.notes()?, database.network());
+        if let Some((_, list)) = read.write_off
+            && self.write_off.as_ref().is_none_or(|held| list.replaces(held))
+        {
+            self.write_off = Some(list);
+        }
+        Ok(())
+    }
+
+    /// Their record in the entry with this number.
+    pub(crate) fn record(&self, number: u64) -> Decisions {
+        let write_off = self.write_off.as_deref().cloned().map_or(WriteOffRecord::Absent, WriteOffRecord::Here);
+        Decisions { earlier: 0, closings: self.closings.record(number), write_off }
+    }
 }
 
 /// What has changed about closings since the record before.
@@ -39,27 +72,41 @@ pub(crate) struct DecisionsRead {
     pub closings: Vec<(u64, ClosingRecord)>,
     /// The number of the last entry that has a record, or 0.
     pub last: u64,
+    /// With its entry's number, if that is in the range.
+    pub write_off: Option<(u64, Arc<WriteOff>)>,
 }
 
 impl DecisionsRead {
     /// Those of the entry at the tip alone.
     pub fn of(entry: &Entry) -> Self {
-        let (number, Decisions { earlier, closings }) = (entry.checkpoint().number, entry.decisions().clone());
+        let (number, Decisions { earlier, closings, write_off }) =
+            (entry.checkpoint().number, entry.decisions().clone());
         let last = if closings.is_some() { number } else { earlier };
-        Self { starts_anew: false, closings: Vec::from_iter(closings.map(|record| (number, record))), last }
+        let write_off = if let WriteOffRecord::Here(list) = write_off { Some((number, Arc::new(list))) } else { None };
+        Self { write_off, starts_anew: false, closings: Vec::from_iter(closings.map(|record| (number, record))), last }
     }
 
     /// Reads those after entry `known`, through the `tip`.
     ///
     /// An old entry that is corrupt does not stop settlement. It may have corrected an order, so all before it are forgotten.
     pub fn from_database(database: &mut dyn Database, known: u64, tip: u64) -> Result<Self, DatabaseError> {
-        let mut read = if tip == 0 { Self::default() } else { Self::of(&database.entry(tip)?) };
+        if tip == 0 {
+            return Ok(Self { starts_anew: true, ..Self::default() });
+        }
+        let last_entry = database.entry(tip)?;
+        let mut read = Self::of(&last_entry);
         read.starts_anew = tip < known;
         let known = if read.starts_anew { 0 } else { known };
+        if let WriteOffRecord::In(number) = last_entry.decisions().write_off
+            && number > known
+            && let WriteOffRecord::Here(list) = sound_decisions(database, number)?.write_off
+        {
+            read.write_off = Some((number, Arc::new(list)));
+        }
         read.closings.clear();
         let (mut number, mut first_needed) = (read.last, known + 1);
         while number >= first_needed {
-            let Decisions { earlier, closings: Some(record) } = sound_decisions(database, number)? else {
+            let Decisions { earlier, closings: Some(record), .. } = sound_decisions(database, number)? else {
                 read.starts_anew = true;
                 break;
             };
@@ -77,7 +124,7 @@ fn sound_decisions(database: &mut dyn Database, number: u64) -> Result<Decisions
     match database.entry(number) {
         Ok(entry) => Ok(entry.decisions().clone()),
         Err(error @ DatabaseError::Corrupt(_)) => {
-            tracing::error!("closing orders cannot be read: {error}");
+            tracing::error!("the decisions in entry {number} cannot be read: {error}");
             Ok(Decisions::default())
         }
         Err(error) => Err(error),

@@ -117,6 +117,7 @@ impl Driver {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
             settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
+            settlement.hear_write_off(device.known_write_off());
             settlement.set_storage_full(device.is_storage_full());
             settlement.set_questions(device.questions_about_heads());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());

@@ -7,7 +7,7 @@ use kestrel_lattice::{
     Successor, Verdict, line_of_heirs,
 };
 
-use crate::closings::ClosingBook;
+use crate::decisions::InheritedDecisions;
 use crate::gather::{Kept, gather};
 use crate::signatures::Signatures;
 use crate::{Database, DatabaseError};
@@ -191,7 +191,7 @@ pub fn record_checkpoints(
     key: &SecretKey,
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
-    record_checkpoints_with(merged, key, database, &ClosingBook::default())
+    record_checkpoints_with(merged, key, database, &InheritedDecisions::default())
 }
 
 /// The same, and the last entry records the decisions that the ledger has inherited.
@@ -199,7 +199,7 @@ pub fn record_checkpoints_with(
     merged: &Lattice<impl BlockStore>,
     key: &SecretKey,
     database: &mut dyn Database,
-    inherited: &ClosingBook,
+    inherited: &InheritedDecisions,
 ) -> Result<(), DatabaseError> {
     let (mut history, mut kept) = (PostingHistory::default(), Kept::new());
     let mut signatures = Signatures::default();
@@ -210,7 +210,7 @@ pub fn record_checkpoints_with(
             gather(merged, next.clone(), &postings, |account| history.height(account), &kept, &signatures);
         kept.extend(keeps);
         if next.number == merged.last_checkpoint().0 {
-            content.trailer.decisions.closings = inherited.record(next.number);
+            *content.trailer.decisions = inherited.record(next.number);
         }
         history.pass(merged, &next);
         let entry = content.sign(merged.network(), key);

@@ -35,12 +35,13 @@ mod settings;
 mod settlement;
 mod signatures;
 mod witnesses;
+mod write_off;
 
-pub use closings::ClosingBook;
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
     back_up_range, create, gateways, open, restore, restore_folder, restore_postgres,
 };
+pub use decisions::InheritedDecisions;
 pub use driver::run;
 pub use entry::Entry;
 pub use handover::{Change, HandoverPlan, record_checkpoints, record_checkpoints_with};

@@ -1,5 +1,6 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
+use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
 use kestrel_node::{GatewayAnswer, SettlementReport};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::notary::LedgerView;
 use crate::request::{Done, Outcome, StoredNotes, Task, insert_entries};
 use crate::signatures::Signatures;
 use crate::witnesses::Witnesses;
+use crate::write_off::RecordedWriteOff;
 use crate::{DatabaseError, Proposer, Request, Response, Roster, Settings, Tip};
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
@@ -54,6 +56,7 @@ pub struct Settlement {
     has_commit_failed: bool,
     deadline: Deadline,
     closings: Closings,
+    write_off: RecordedWriteOff,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: Kept,
     signatures: Signatures,
@@ -99,6 +102,7 @@ impl Settlement {
             proposed: None,
             deadline: Deadline::new(&settings),
             closings: Closings::new(&settings),
+            write_off: RecordedWriteOff::default(),
             kept: Kept::new(),
             signatures: Signatures::default(),
             evidence: Evidence::default(),
@@ -156,6 +160,7 @@ impl Settlement {
             may_be_restored: self.is_restored() || !self.has_read_notes,
             confirmed_questions: if others_may_sign { Some(self.confirmed_questions) } else { None },
             closing_orders: self.closings.recorded_orders(),
+            write_off: self.write_off.list(),
             is_over_quota: self.closings.is_over_quota(),
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
@@ -197,6 +202,13 @@ impl Settlement {
         self.closings.minute = minute;
         for order in orders {
             self.closings.add(order);
+        }
+    }
+
+    /// Takes the write-off that the device has, for the case that no entry has one. Call it before [`Settlement::prepare`].
+    pub fn hear_write_off(&mut self, list: Option<&WriteOff>) {
+        if self.write_off.list().is_none() && self.write_off.on_device.as_ref() != list {
+            self.write_off.on_device = list.cloned();
         }
     }
 
@@ -326,7 +338,7 @@ impl Settlement {
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
                 }
-                self.closings.follow(&DecisionsRead::of(&entry), tip.number);
+                self.follow_decisions(&DecisionsRead::of(&entry), tip.number);
                 self.evidence.add(lattice, &entry);
                 self.signatures.note_written(lattice, &entry);
                 self.kept.extend(away.keeps);
@@ -341,7 +353,7 @@ impl Settlement {
             }
             Ok(Done::Read(tip, entries, decisions)) => {
                 if let Some(decisions) = decisions {
-                    self.closings.follow(&decisions, tip.number);
+                    self.follow_decisions(&decisions, tip.number);
                 }
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
@@ -372,6 +384,11 @@ impl Settlement {
             self.due = Duration::ZERO;
         }
         Ok(())
+    }
+
+    fn follow_decisions(&mut self, read: &DecisionsRead, tip: u64) {
+        self.closings.follow(read, tip);
+        self.write_off.follow(read, tip);
     }
 
     fn take_notes(&mut self, Outcome { written, done, notes, is_shared }: Outcome) -> Done {
@@ -542,6 +559,7 @@ impl Settlement {
         let closes = content.anchored.iter().filter(|it| matches!(it.block.body, Body::Close(_)));
         *content.trailer.decisions =
             self.closings.decisions(number, closes.map(|it| it.block.account), number <= counted);
+        content.trailer.decisions.write_off = self.write_off.record(lattice);
         let away = Away { keeps, has_backlog, is_commit: true, ..Away::default() };
         Some((content.sign(lattice.network(), &self.key), away))
     }

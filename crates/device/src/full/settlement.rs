@@ -87,6 +87,8 @@ pub struct SettlementReport {
     pub confirmed_questions: Option<u64>,
     /// The orders to close accounts that its entries hold.
     pub closing_orders: Arc<BTreeMap<Address, crate::HeldOrder>>,
+    /// The list of rejections from before the upgrade, once an entry has it.
+    pub write_off: Option<Arc<kestrel_lattice::debts::WriteOff>>,
     /// Whether its daily quota is holding up orders to close accounts.
     pub is_over_quota: bool,
     /// How many sends it cannot anchor, because their money has not come.
@@ -119,6 +121,7 @@ impl From<SettlementState> for SettlementReport {
             may_be_restored: false,
             confirmed_questions: None,
             closing_orders: Arc::default(),
+            write_off: None,
             is_over_quota: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,

@@ -8,6 +8,7 @@ mod founding;
 mod grants;
 mod programmes;
 mod ranges;
+mod write_off;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -68,6 +69,8 @@ pub enum Command {
     Close(closing::Args),
     /// At the agency's running node, list the closed accounts and the orders that wait
     Closings(Node),
+    /// Review the losses from before an upgrade, which nobody repays unless you say so
+    WriteOff(write_off::Args),
     /// Copy the postings, the losses and their evidence out of a running ledger or gateway
     Export(export::Export),
     /// Check an export against the network's public keys alone
@@ -94,6 +97,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Programmes(args) => programmes::run(&args),
         Command::Grants(args) => grants::run(&args),
         Command::Close(args) => closing::close(&args),
+        Command::WriteOff(args) => write_off::run(&args),
         Command::Closings(node) => closing::list_closings(&node.api()?),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Address, BlockId, Lattice, Network, Proof, Ref, SecretKey};
 use kestrel_ledger::{
-    Change, ClosingBook, Database, DatabaseError, HandoverPlan, Notary, NotaryHistory, Note, NoteChanges, Postgres,
-    Settings, SqliteStore,
+    Change, Database, DatabaseError, HandoverPlan, InheritedDecisions, Notary, NotaryHistory, Note, NoteChanges,
+    Postgres, Settings, SqliteStore,
 };
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
@@ -70,7 +70,7 @@ pub fn run(args: &Args) -> Result<()> {
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
-    let Sides { lattices: sides, gateways, forced, closings, signatures, _locks } =
+    let Sides { lattices: sides, gateways, forced, decisions, signatures, _locks } =
         busy("reading the sides", || Sides::read(args, &network))?;
     if !trust_replaced_key {
         ensure!(
@@ -110,7 +110,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let mut database = super::read(Some(&data), database.as_deref())?;
     busy("writing the database", || {
-        Ok(kestrel_ledger::record_checkpoints_with(&merged, &key, &mut *database, &closings)?)
+        Ok(kestrel_ledger::record_checkpoints_with(&merged, &key, &mut *database, &decisions)?)
     })?;
     database.write_notes(&forced)?;
     let changes = plan.changes(&merged);
@@ -141,7 +141,7 @@ struct Sides {
     gateways: BTreeSet<Address>,
     /// The agency's orders to force a send that those databases still have.
     forced: NoteChanges,
-    closings: ClosingBook,
+    decisions: InheritedDecisions,
     /// What those databases have of the signatures of last blocks that a side lacks.
     signatures: BTreeMap<BlockId, Arc<Proof>>,
     _locks: Vec<Folder>,
@@ -210,7 +210,7 @@ impl Sides {
 
     /// Makes a database a side of its own, unless one has its last checkpoint. The log beside it may contradict it.
     fn add_database(&mut self, args: &Args, database: &mut dyn Database, network: &Network) -> Result<()> {
-        self.closings.inherit(database)?;
+        self.decisions.inherit(database)?;
         let notes = database.notes()?;
         self.gateways.extend(kestrel_ledger::gateways(&notes));
         let forced = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_)));

@@ -17,6 +17,7 @@
 
 mod agency;
 mod book;
+mod earlier_grants;
 mod excuses;
 mod heirs;
 pub mod lost;
@@ -29,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use book::Book;
+pub use earlier_grants::earlier_grants;
 pub use heirs::MOST_HEIRS;
 pub(crate) use sends::debtor_prefix;
 pub use sends::{DEEPEST_REPAYMENT, forfeit_name, is_forfeit_payout, reimbursement_name};

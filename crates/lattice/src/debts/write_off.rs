@@ -4,7 +4,8 @@
 //! off: a cheat chooses his send's minute, and a phone that is restored today forks at a place that was anchored long ago.
 //! So a write-off lists them: every final short send, and every loser with an anchored claim. No earlier version made any other
 //! good. A claim names its send, so the list is whole even on a ledger that lacks the losers. Of each send it spares
-//! the cents that no earlier version can have paid: see `set_aside`.
+//! the cents that no earlier version can have paid: see `set_aside`. It also lists any other rejection that the agency may
+//! have paid by hand. Whatever it lists stays no debt until a person [reinstates](WriteOff::reinstate) it.
 //!
 //! It also says which payments to the agency were final then, since an earlier version had no cashing out.
 
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Debts, set_aside};
+use super::{Debts, earlier_grants, set_aside};
 use crate::{BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref, Verdict};
 
 /// The sends that are written off. The default has none.
@@ -63,8 +64,63 @@ impl WriteOff {
             (short_name(&send), Entry { spared: unpaid.get(&send).copied().unwrap_or(0), forfeited })
         }));
         let mut write_off = Self { checkpoint: lattice.last_checkpoint().0, sends, ..Self::default() };
+        write_off.list_possible_payments_by_hand(lattice);
         write_off.list_payments_to_agency(lattice);
         write_off
+    }
+
+    /// No export had the other rejections, but a later grant of no more than their payee's losses may have been meant for them.
+    fn list_possible_payments_by_hand(&mut self, lattice: &Lattice<impl BlockStore>) {
+        let debts = Debts::new(lattice);
+        let mut blocks = BTreeSet::from_iter(lattice.accounts_with_others().flat_map(|it| lattice.others(it)));
+        for account in BTreeSet::from_iter(lattice.accounts_that_may_be_short()) {
+            blocks
+                .extend(lattice.first_short_send(account).into_iter().flat_map(|seq| debts.winners_from(account, seq)));
+        }
+        let mut by_payee = BTreeMap::<_, Vec<_>>::new();
+        for send in blocks.into_iter().filter(|at| debts.is_rejected(*at)).filter_map(|at| debts.send(at)) {
+            if !self.sends.contains_key(&short_name(&lattice.id(send.at))) {
+                by_payee.entry(send.to).or_default().push((send.at, lacks(lattice, send.at)));
+            }
+        }
+        let grants = earlier_grants(lattice, &by_payee.keys().copied().collect());
+        for (payee, mut losses) in by_payee {
+            for &grant in grants.get(&payee).into_iter().flatten() {
+                let (mut cents, earlier) = (lattice.moved(grant), losses.partition_point(|(send, _)| *send < grant));
+                if cents > losses[..earlier].iter().map(|(_, unpaid)| *unpaid).fold(0, u64::saturating_add) {
+                    continue;
+                }
+                for (send, unpaid) in &mut losses[..earlier] {
+                    let paid = cents.min(*unpaid);
+                    (cents, *unpaid) = (cents - paid, *unpaid - paid);
+                    if paid > 0 {
+                        self.sends.insert(short_name(&lattice.id(*send)), Entry { spared: *unpaid, forfeited: 0 });
+                    }
+                }
+            }
+        }
+    }
+
+    /// How many of the cents that a send has failed to move are no debt.
+    pub fn cents_of(&self, lattice: &Lattice<impl BlockStore>, send: Ref) -> u64 {
+        let entry = self.sends.get(&short_name(&lattice.id(send)));
+        entry.map_or(0, |entry| lacks(lattice, send).saturating_sub(entry.spared) + entry.forfeited)
+    }
+
+    /// Makes at least so many cents of a send a debt, counting those that are one already. False if the send is not listed.
+    pub fn reinstate(&mut self, lattice: &Lattice<impl BlockStore>, send: Ref, cents: u64) -> bool {
+        let Some(entry) = self.sends.get_mut(&short_name(&lattice.id(send))) else { return false };
+        let (lacks, forfeited) = (lacks(lattice, send), lattice.forfeited_for_good(send));
+        let more = cents.saturating_sub(entry.spared.min(lacks) + forfeited.saturating_sub(entry.forfeited));
+        let more_forfeit = more.min(entry.forfeited);
+        entry.forfeited -= more_forfeit;
+        entry.spared = entry.spared.saturating_add(more - more_forfeit);
+        true
+    }
+
+    /// Grows with each cent that is reinstated.
+    fn revision(&self) -> i128 {
+        self.sends.values().map(|entry| i128::from(entry.spared) - i128::from(entry.forfeited)).sum()
     }
 
     fn list_payments_to_agency(&mut self, lattice: &Lattice<impl BlockStore>) {
@@ -104,10 +160,18 @@ impl WriteOff {
         network.subject(&postcard::to_stdvec(self).expect("plain data always serialises"))
     }
 
-    /// Whether it is the better of two: the earlier, and then the fuller. Any two are ordered, so all devices end with one.
+    /// Whether it is the better of two: the earlier, then the fuller, and then the amended one. Any two are ordered, so all
+    /// devices end with one.
     pub fn replaces(&self, other: &Self) -> bool {
-        (other.checkpoint, self.sends.len(), self) > (self.checkpoint, other.sends.len(), other)
+        (other.checkpoint, self.sends.len(), self.revision(), self)
+            > (self.checkpoint, other.sends.len(), other.revision(), other)
     }
+}
+
+/// A send's amount, less what it has moved and forfeited.
+fn lacks(lattice: &Lattice<impl BlockStore>, send: Ref) -> u64 {
+    let LocalBody::Send { amount, .. } = lattice.fields(send).body else { return 0 };
+    amount.cents() - lattice.moved(send) - lattice.forfeited_for_good(send)
 }
 
 fn short_name(send: &BlockId) -> [u8; 8] {

@@ -111,6 +111,7 @@ impl<S: BlockStore> Lattice<S> {
             disputes: old.disputes,
             merge: old.merge,
             write_off: old.write_off,
+            write_offs_set: old.write_offs_set,
             ..Self::unread(old.network, old.store)
         });
         (self.checkpoints.handover, self.checkpoints.resets) = (old.handover, old.resets);

@@ -108,6 +108,7 @@ pub struct Lattice<S> {
     disputes: disputes::Disputes,
     succession: succession::Succession,
     write_off: WriteOff,
+    write_offs_set: u32,
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
@@ -188,6 +189,7 @@ impl<S: BlockStore> Lattice<S> {
             disputes: Default::default(),
             succession: Default::default(),
             write_off: WriteOff::default(),
+            write_offs_set: 0,
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
             merge: None,

@@ -66,6 +66,7 @@ impl<S: BlockStore> Lattice<S> {
             disputes: _,
             succession,
             write_off: _,
+            write_offs_set: _,
             checkpoints,
             void: _,
             minted,

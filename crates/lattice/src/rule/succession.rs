@@ -105,9 +105,15 @@ impl<S: BlockStore> Lattice<S> {
         &self.write_off
     }
 
+    /// How often those have been replaced.
+    pub fn write_offs_set(&self) -> u32 {
+        self.write_offs_set
+    }
+
     /// Replaces those. The store does not keep them, so its owner says this again after each start.
     pub fn set_write_off(&mut self, write_off: WriteOff) {
         self.write_off = write_off;
+        self.write_offs_set += 1;
         self.statuses.revisions += 1;
     }
 

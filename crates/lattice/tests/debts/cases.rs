@@ -108,15 +108,19 @@ fn a_write_off_spares_a_loss_that_an_earlier_version_set_aside() {
     assert_eq!([loser, unclaimed].map(|send| owing(&town, &send)), [Owing { owed: 0, due: 0, repaid: 20 }; 2]);
 }
 
-/// The ledger cannot know that, since the agency's payment of a later export might be on its way.
+/// The ledger cannot know that, since the agency's payment of a later export might be on its way. A person can.
 #[test]
-#[should_panic(expected = "nobody owes the victim")]
-fn a_loss_that_became_final_after_the_last_export_stays_a_debt() {
+fn a_loss_that_became_final_after_the_last_export_is_a_debt_once_a_person_says_so() {
     let mut town = Town::new(&[31, 0, 0]);
     let loser = town.pay(CHEAT, VICTIM, 30);
     town.fork(CHEAT, &loser, true);
     town.anchor();
     town.lattice.set_write_off(WriteOff::of(&town.lattice));
+    let (at, mut amended) = (town.lattice.find(&loser).unwrap(), town.lattice.write_off().clone());
+    assert_eq!((owing(&town, &loser).owed, amended.cents_of(&town.lattice, at)), (0, 30));
+    assert!(amended.reinstate(&town.lattice, at, 30));
+    assert!(amended.replaces(town.lattice.write_off()) && !town.lattice.write_off().replaces(&amended));
+    town.lattice.set_write_off(amended);
     assert_eq!(owing(&town, &loser).owed, 30, "nobody owes the victim");
 }
 

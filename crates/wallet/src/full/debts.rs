@@ -33,7 +33,7 @@ pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>,
 pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
     let mut state = DefaultHasher::new();
     let losers = lattice.losers_of(owner).min(MOST_LOSERS + 1);
-    (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_off().sends()).hash(&mut state);
+    (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_offs_set()).hash(&mut state);
     let is_agency = lattice.address(owner) == lattice.network().agency_address();
     let is_heir = !is_agency && lattice.closed_to(owner).next().is_some();
     if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {

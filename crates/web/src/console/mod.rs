@@ -22,6 +22,7 @@ mod shown;
 mod spends;
 mod staff;
 mod vouched;
+mod write_off;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -114,6 +115,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(compensation::debtors))
         .routes(routes!(compensation::check))
         .routes(routes!(compensation::pay))
+        .routes(routes!(write_off::list, write_off::amend))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
         .routes(routes!(forfeits::list))
