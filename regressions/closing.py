@@ -161,9 +161,8 @@ def new_ledger_key_repeats_a_void_closing(binary, trigger):
         agency.kill()
         if trigger:
             ledger.kill()
-            made = mesh.run(
-                "replace-ledger", "next", "--side", "backup", "--network", "network.json", "--key", "keys/0.key"
-            )
+            as_agency = ["--network", "network.json", "--key", "keys/0.key"]
+            made = mesh.run("replace-ledger", "next", "--side", "backup", "--ignore-notaries", *as_agency)
             assert not made.returncode, made.stderr
             shutil.rmtree(ledger.data)
             shutil.move(mesh.folder / "next/ledger", ledger.data)

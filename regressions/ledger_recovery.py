@@ -387,7 +387,7 @@ def missed_notary_gives_nothing_once_the_new_ledger_has_linked(binary, trigger):
         missed = mesh.witnesses[0]
         if not trigger:
             missed.kill()
-        name_new_key(mesh, ledger)
+        name_new_key(mesh, ledger, flags=["--ignore-notaries"])
         time.sleep(3)
         name_new_key(mesh, ledger, missed, flags=["--trust-replaced-key"])
         status, view = poll(lambda: ledger.ask(f"payments/{payment}"), lambda answer: answer[0] != 503)

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, Enrolment, Lattice, MemoryStore, PublicKey};
-use kestrel_ledger::{Database, Postgres, Replication, Settings, Settlement};
+use kestrel_ledger::{Database, Postgres, Replication, Settings};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -96,8 +96,10 @@ fn main() -> Result<()> {
         kestrel_ledger::create(&dir, &fixture.network)?;
         kestrel_ledger::open(&dir, args.mirror.then_some(&mirror), &fixture.network)?
     };
-    let settings = Settings { interval: Duration::ZERO, most: args.most, listen: Duration::ZERO, ..Settings::DEFAULT };
-    let mut settlement = Settlement::new(fixture.ledger.clone(), settings, Duration::ZERO);
+    let settings = Settings { most: args.most, listen: Duration::ZERO, ..Settings::DEFAULT };
+    let mut settlement = kestrel_ledger::testing::settlement(&fixture, settings, Duration::ZERO);
+    let mut notaries = kestrel_ledger::testing::Notaries::new(&fixture);
+    let mut now = Duration::ZERO;
     let mut valley = Valley::new(&fixture, args.accounts);
 
     println!("   history  blocks/s  prepare  commit  release (µs a block)  longest hold (ms)");
@@ -105,8 +107,9 @@ fn main() -> Result<()> {
         valley.lattice.update();
         let (blocks, mut spent, mut longest) = (valley.lattice.provisional(), [Duration::ZERO; 3], Duration::ZERO);
         while valley.lattice.provisional() > 0 {
+            now += settings.interval;
             let start = Instant::now();
-            let Some(request) = settlement.prepare(&valley.lattice, Duration::ZERO, false) else { continue };
+            let Some(request) = notaries.prepare(&mut settlement, &valley.lattice, now, false) else { continue };
             let prepared = Instant::now();
             let response = request.run(&mut *database);
             let committed = Instant::now();

@@ -12,19 +12,29 @@ use crate::{Database, Request, RosterFile, Settings, Settlement, State, check_lo
 
 /// A ledger that waits for a witness says so again after this long.
 const REMIND_EVERY: Duration = Duration::from_secs(600);
+const OUTDATED_ROSTER: &str = "the roster's file is older than the roster in force, so it is ignored. If it was meant to \
+    replace that, check the agency's clock, and run `kestrel appoint-notaries` again";
 
 /// Serves until SIGTERM, Ctrl-C or a failure of the disk. The key that `options` names is the ledger's.
 pub fn run(
     options: &Options,
     mut database: Box<dyn Database + Send>,
     settings: Settings,
-    roster_file: Option<RosterFile>,
+    roster_file: RosterFile,
     site: impl FnOnce(Handle) -> Site,
 ) -> Result<(), kestrel_node::Error> {
     let node = Node::start_if(options, |device| {
         check_log(&mut *database, device.lattice()).map_err(|error| error.to_string())
     })?;
-    let start = |settings| Settlement::new(options.identity.key.clone(), settings, Duration::ZERO);
+    let start = |settings| {
+        Settlement::new(
+            &options.network,
+            options.identity.key.clone(),
+            roster_file.rosters.clone(),
+            settings,
+            Duration::ZERO,
+        )
+    };
     let settlement = Shared(Arc::new(Mutex::new(start(Settings { listen: Duration::MAX, ..settings }))));
     let site = site(node.handle()).merge(crate::api::site(node.handle(), settlement.clone()));
     let wake_notaries = Arc::new(Notify::new());
@@ -39,28 +49,23 @@ pub fn run(
 
     // The device gets all that the database has before it answers any client. Only then can witnesses be heard.
     while driver.step().unwrap_or(false) {}
-    *settlement.lock() = match &roster_file {
-        Some(file) => start(settings).with_notaries(&options.network, file.roster.clone()),
-        None => start(settings),
-    };
+    *settlement.lock() = start(settings);
     let started = Instant::now();
     driver.started = started;
     // Nobody waits for this thread: it may be waiting for a database, and a crash at any step is harmless.
     let database_thread = std::thread::Builder::new().name("database".into()).spawn(move || driver.settle())?;
-    if let Some(roster_file) = roster_file {
-        let client = Client {
-            settlement,
-            started,
-            network: options.network.clone(),
-            identity: options.identity.clone(),
-            local_ip: options.listen.ip(),
-            roster_file,
-            wake: wake_notaries,
-            database_thread: database_thread.thread().clone(),
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::Builder::new().name("notaries".into()).spawn(move || runtime.block_on(client.run()))?;
-    }
+    let client = Client {
+        settlement,
+        started,
+        network: options.network.clone(),
+        identity: options.identity.clone(),
+        local_ip: options.listen.ip(),
+        roster_file,
+        wake: wake_notaries,
+        database_thread: database_thread.thread().clone(),
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("notaries".into()).spawn(move || runtime.block_on(client.run()))?;
     node.run(site)
 }
 
@@ -89,13 +94,12 @@ impl Driver {
         let (mut logged, mut logged_at) = ((State::Restoring, None), Instant::now());
         loop {
             self.step()?;
-            let settlement = self.settlement.lock();
-            if settlement.lacks_roster() {
-                tracing::error!("another process has given this ledger notaries: start this one with --notaries too");
-                self.handle.stop();
-                return Ok(());
+            let mut settlement = self.settlement.lock();
+            let mut warning = witness_warning(&settlement.report());
+            if warning.is_none() && settlement.notaries().has_outdated_file() {
+                warning = Some(OUTDATED_ROSTER.into());
             }
-            let (news, due) = ((settlement.state(), witness_warning(&settlement.report())), settlement.due());
+            let (news, due) = ((settlement.state(), warning), settlement.due());
             drop(settlement);
             // With a second process at work, there is a little to restore every second.
             let is_reminder_due = news.1.is_some() && logged_at.elapsed() >= REMIND_EVERY;
@@ -139,7 +143,7 @@ impl Driver {
         })?;
         self.wake_notaries.notify_one();
         // The notaries may have finished while this request was away.
-        if self.settlement.lock().notaries().is_some_and(|notaries| notaries.has_work_for_database()) {
+        if self.settlement.lock().notaries().has_work_for_database() {
             std::thread::current().unpark();
         }
         let complaint = released.err().map(|error| error.to_string());

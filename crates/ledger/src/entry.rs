@@ -23,7 +23,7 @@ pub struct Entry {
 
 /// An entry without its checkpoint's signature, which is what notaries vote on. One that loses the vote proves nothing
 /// to any node, so a notary cannot show it as an equivocation.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Proposal(Entry);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,11 @@ impl Content {
 }
 
 impl Proposal {
+    /// The entry without that signature, for a new ledger key to repeat. Nothing proves that the ledger wrote it so.
+    pub fn unsigned(&self) -> &Entry {
+        &self.0
+    }
+
     /// The entry, if this is the signature that it lacks.
     pub fn complete(self, network: &Network, checkpoint_signature: Signature) -> Option<Entry> {
         let Self(mut entry) = self;

@@ -59,6 +59,10 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         let standing: Vec<BTreeSet<u32>> = sides.iter().map(|side| side.checkpoints_after(0).collect()).collect();
 
         let (mut common, mut others, mut incomplete) = (kept.len() as u64, Vec::new(), BTreeMap::new());
+        // One that is known only from the notaries' votes has no signature, so the new key repeats it.
+        if kept.last().is_some_and(|last| !first.store().checkpoint(*last).is_signed()) {
+            common -= 1;
+        }
         for (side, at) in chains.chain(rest) {
             let checkpoint = sides[side].store().checkpoint(at);
             let (number, hash) = (checkpoint.number, checkpoint.hash(network));

@@ -3,8 +3,8 @@
 //! Two different checkpoints with one number must never exist. So each takes three steps, and a crash between any
 //! two is harmless:
 //!
-//! 1. [`Settlement::prepare`] signs it, and gathers its postings and blocks into an [`Entry`]. A ledger with
-//!    notaries goes on only once a quorum of them has stored that: see [`Proposer`].
+//! 1. [`Settlement::prepare`] signs it, and gathers its postings and blocks into an [`Entry`]. The ledger
+//!    goes on only once a quorum of its notaries has stored that: see [`Proposer`].
 //! 2. [`Request::run`] commits that to the [`Database`], which takes one entry for each number.
 //! 3. [`Settlement::release`] puts it in the lattice, from where it is gossiped.
 //!
@@ -34,6 +34,7 @@ mod request;
 mod settings;
 mod settlement;
 mod signatures;
+pub mod testing;
 mod witnesses;
 mod write_off;
 
@@ -49,10 +50,10 @@ pub use kestrel_node::SettlementState as State;
 pub use notary::net::client::RosterFile;
 pub use notary::net::server::{ServeError, serve_notary};
 pub use notary::{
-    Member, Notary, NotaryAnswer, NotaryError, NotaryHistory, NotaryRequest, NotaryStore, Proposer, Roster,
-    RosterError, SqliteStore,
+    AnyNotary, Member, Notary, NotaryAnswer, NotaryError, NotaryHistory, NotaryRequest, NotaryStore, Proposer, Roster,
+    RosterError, Rosters, SqliteStore, Survey, SurveyError,
 };
-pub use request::{Request, Response, catch_up, check_log};
+pub use request::{Request, Response, catch_up, check_log, count_entry};
 pub use settings::Settings;
 pub use settlement::Settlement;
 pub use signatures::find_signatures;

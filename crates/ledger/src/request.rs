@@ -27,7 +27,6 @@ pub(crate) enum Task {
     /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
     /// `read_through` and have evidence that still matters. The ledger has been `shown` checkpoints up to that number.
     Read {
-        is_confirmed: bool,
         counted: u64,
         shown: u64,
         read_through: u64,
@@ -46,7 +45,6 @@ pub(crate) struct Outcome {
     pub written: NoteChanges,
     pub done: Done,
     pub notes: StoredNotes,
-    pub is_shared: bool,
 }
 
 /// Every request reads at least the gateways, since the operator may have given one up at another process while it is
@@ -81,7 +79,7 @@ impl Request {
         } else {
             StoredNotes::Operator(database.operator_notes()?)
         };
-        Ok(Outcome { written: self.notes, done, notes, is_shared: database.is_shared() })
+        Ok(Outcome { written: self.notes, done, notes })
     }
 }
 
@@ -91,10 +89,10 @@ impl Task {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
             Self::Append(entries) => database.append_all(&mut entries.into_iter().map(Ok)).map(|()| Done::Appended),
             Self::Backfill(notary, numbers) => Ok(Done::Backfill(notary, read_backfill(database, numbers)?)),
-            Self::Read { is_confirmed, counted, shown, read_through, decided_through, most } => {
+            Self::Read { counted, shown, read_through, decided_through, most } => {
                 let mut tip = database.tip()?;
                 // From a lower tip the ledger would conclude that the database has gone back in time.
-                if is_confirmed || tip.number < shown {
+                if tip.number < shown {
                     tip = database.confirmed_tip()?;
                 }
                 let mut decisions = None;
@@ -165,6 +163,12 @@ pub fn catch_up<S: BlockStore>(
         insert_entries(lattice, &read(database, tip, before, before, most)?, &mut Signatures::default());
     }
     Ok(lattice.last_checkpoint().0 > before)
+}
+
+/// Gives a lattice the entry that follows its last checkpoint. False if that does not count.
+pub fn count_entry<S: BlockStore>(lattice: &mut Lattice<S>, entry: &Entry) -> bool {
+    insert_entries(lattice, std::slice::from_ref(entry), &mut Signatures::default());
+    lattice.last_checkpoint().0 >= entry.checkpoint().number
 }
 
 /// Fails if the ledger's block log has another checkpoint than its database. Call it before any link comes up.

@@ -9,7 +9,7 @@ use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Network, PostingHistory, 
 use kestrel_node::SettlementState as State;
 
 use crate::closings::Closings;
-use crate::database::{Note, NoteCache, awaited_version, gateway_list};
+use crate::database::{Note, NoteCache, awaited_version, gateway_list, gateways};
 use crate::deadline::Deadline;
 use crate::decisions::DecisionsRead;
 use crate::entry::{Content, Entry};
@@ -20,7 +20,7 @@ use crate::request::{Done, Outcome, StoredNotes, Task, insert_entries};
 use crate::signatures::Signatures;
 use crate::witnesses::Witnesses;
 use crate::write_off::RecordedWriteOff;
-use crate::{DatabaseError, Proposer, Request, Response, Roster, Settings, Tip};
+use crate::{DatabaseError, Proposer, Request, Response, Rosters, Settings, Tip};
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
@@ -47,7 +47,8 @@ pub struct Settlement {
     proposed: Option<(Signature, Away)>,
     /// See [`SettlementReport::is_caught_up`].
     is_caught_up: bool,
-    is_shared: bool,
+    /// Whether a quorum of notaries has said, since the start, that the database lacks nothing.
+    has_heard_notaries: bool,
     /// How many questions the device has been asked. See [`SettlementReport::confirmed_questions`].
     questions: u64,
     confirmed_questions: u64,
@@ -72,13 +73,14 @@ struct Away {
     is_commit: bool,
     /// Whether its blocks are the ledger's own, which the lattice does not hold yet.
     has_estate_blocks: bool,
-    /// If a deposed server cannot answer it, how many questions had come when it left.
-    confirms: u64,
 }
 
 impl Settlement {
     /// Starts knowing nothing of the database. `now` is from any clock that never runs backwards.
-    pub fn new(key: SecretKey, settings: Settings, now: Duration) -> Self {
+    ///
+    /// Its witnesses are these notaries, or those that they say have replaced them.
+    pub fn new(network: &Network, key: SecretKey, rosters: Rosters, settings: Settings, now: Duration) -> Self {
+        let notaries = Proposer::new(network.clone(), key.clone(), rosters, settings.interval, now);
         Self {
             key,
             settings,
@@ -93,12 +95,12 @@ impl Settlement {
             has_read_notes: false,
             linked: Vec::new(),
             is_caught_up: false,
-            is_shared: false,
+            has_heard_notaries: false,
             questions: 0,
             confirmed_questions: 0,
             is_storage_full: false,
             has_commit_failed: false,
-            witnesses: Witnesses::new(now),
+            witnesses: Witnesses::new(notaries, now),
             proposed: None,
             deadline: Deadline::new(&settings),
             closings: Closings::new(&settings),
@@ -110,21 +112,9 @@ impl Settlement {
         }
     }
 
-    /// Makes these notaries its witnesses, or those that they say have replaced them. Call it before anything else.
-    pub fn with_notaries(mut self, network: &Network, roster: Roster) -> Self {
-        let proposer = Proposer::new(network.clone(), self.key.clone(), roster, self.settings.interval, self.due);
-        self.witnesses.notaries = Some(proposer);
-        self
-    }
-
     /// Its dealings with its notaries. Poll that after each [`Settlement::prepare`] and [`Settlement::release`].
-    pub fn notaries(&mut self) -> Option<&mut Proposer> {
-        self.witnesses.notaries.as_mut()
-    }
-
-    /// Whether the database says that there are notaries, and this process has been given none. It then never signs.
-    pub fn lacks_roster(&self) -> bool {
-        self.notes.has(Note::Notaries) && self.witnesses.notaries.is_none()
+    pub fn notaries(&mut self) -> &mut Proposer {
+        &mut self.witnesses.notaries
     }
 
     /// Whether it is signing, and if not, why.
@@ -148,8 +138,7 @@ impl Settlement {
     /// What the node's status and metrics say of it.
     pub fn report(&self) -> SettlementReport {
         // After an equivocation no process signs, and this one reads no more.
-        let has_notaries = self.witnesses.notaries.is_some();
-        let others_may_sign = (self.is_shared || has_notaries) && !matches!(self.state, State::Equivocation(_));
+        let others_may_sign = !matches!(self.state, State::Equivocation(_));
         SettlementReport {
             state: self.state(),
             awaited_gateways: self.awaited_gateways(),
@@ -157,7 +146,7 @@ impl Settlement {
             notaries: self.witnesses.notary_reports(self.tip.unwrap_or_default().number),
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
-            may_be_restored: self.is_restored() || !self.has_read_notes,
+            may_be_restored: self.is_restored() || !self.has_heard_notaries,
             confirmed_questions: if others_may_sign { Some(self.confirmed_questions) } else { None },
             closing_orders: self.closings.recorded_orders(),
             write_off: self.write_off.list(),
@@ -220,9 +209,7 @@ impl Settlement {
     /// Says how many questions about owners' chains the device has been asked. Call it before [`Settlement::prepare`].
     pub fn set_questions(&mut self, questions: u64) {
         self.questions = questions;
-        if let Some(notaries) = self.notaries() {
-            notaries.set_questions(questions);
-        }
+        self.notaries().set_questions(questions);
     }
 
     /// Stops listening, at the operator's word, and gives up the gateways that it still waited for. Returns those.
@@ -230,7 +217,7 @@ impl Settlement {
     pub fn overrule(&mut self) -> Result<Vec<Address>, State> {
         // With a second process at work, a listening ledger has a little to restore every second.
         let is_listening = self.witnesses.is_listening() && matches!(self.state, State::Listening | State::Restoring);
-        let awaits_more = self.tip.is_none_or(|tip| self.witnesses.awaits_notaries(&self.notes, tip.number));
+        let awaits_more = self.tip.is_none_or(|tip| self.witnesses.awaits_notaries(tip.number));
         if !is_listening || !self.has_read_notes || awaits_more {
             return Err(self.state());
         }
@@ -279,12 +266,13 @@ impl Settlement {
         self.review_notaries();
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
         // A read that was under way when the wait ended may have brought the note of a restore.
-        let must_listen = self.is_restored() || self.witnesses.awaits_notaries(&self.notes, tip.number);
+        let must_listen = self.is_restored() || self.witnesses.awaits_notaries(tip.number);
         if must_listen && !self.witnesses.is_listening() {
             self.witnesses.listen(now);
         }
         self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
+        self.has_heard_notaries |= self.state != State::Restoring && !self.witnesses.awaits_notaries(tip.number);
         let has_paused = self.witnesses.has_paused(self.settings.listen, now);
         self.is_caught_up = has_paused && matches!(self.state, State::Listening | State::Signing);
         if self.state == State::Signing && self.witnesses.is_listening() {
@@ -295,16 +283,18 @@ impl Settlement {
             self.witnesses.listen(now);
         }
         self.inform_notaries();
-        let notaries = self.witnesses.notaries.as_ref();
+        let notaries = &self.witnesses.notaries;
         match self.state {
             State::Equivocation(_) => None,
-            State::Signing if notaries.is_none_or(Proposer::may_propose) => match self.sign(lattice, tip, is_admitting)
-            {
-                Some(signed) => self.offer(signed),
+            State::Signing if notaries.may_propose() => match self.sign(lattice, tip, is_admitting) {
+                Some(signed) => {
+                    self.offer(signed);
+                    None
+                }
                 None => Some(self.read(lattice)),
             },
             // A notary's entry is the original, with all its evidence. One that is adopted from a gateway has less.
-            State::Behind if notaries.is_some_and(|notaries| notaries.may_supply(tip.number + 1)) => None,
+            State::Behind if notaries.may_supply(tip.number + 1) => None,
             State::Behind if tip.number < self.counted_at_read && self.has_read_all(tip) => {
                 self.adopt(lattice, tip, is_admitting).map(|adopted| self.commit(adopted))
             }
@@ -348,7 +338,7 @@ impl Settlement {
             Ok(Done::Appended) => true,
             Ok(Done::Backfill(notary, entries)) => {
                 self.tip = known;
-                self.notaries().expect("only notaries ask for that").backfill(&notary, entries);
+                self.notaries().backfill(&notary, entries);
                 false
             }
             Ok(Done::Read(tip, entries, decisions)) => {
@@ -377,9 +367,6 @@ impl Settlement {
         };
         self.inform_notaries();
         self.confirm_by_notaries(lattice);
-        if self.witnesses.notaries.is_none() && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0) {
-            self.confirmed_questions = self.confirmed_questions.max(away.confirms);
-        }
         if hurry {
             self.due = Duration::ZERO;
         }
@@ -391,8 +378,7 @@ impl Settlement {
         self.write_off.follow(read, tip);
     }
 
-    fn take_notes(&mut self, Outcome { written, done, notes, is_shared }: Outcome) -> Done {
-        self.is_shared = is_shared;
+    fn take_notes(&mut self, Outcome { written, done, notes }: Outcome) -> Done {
         self.notes.saved(&written);
         match notes {
             StoredNotes::All(stored) => {
@@ -412,8 +398,9 @@ impl Settlement {
         self.withdraw_outdated_closings(lattice);
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {
+            let is_cut_off = self.linked.is_empty() && gateways(&self.notes.notes).next().is_some();
             // While it listens, the gateway that it waits for may be the one that has the money.
-            let time_counts = !self.witnesses.is_listening() && !self.is_storage_full;
+            let time_counts = !self.witnesses.is_listening() && !self.is_storage_full && !is_cut_off;
             self.deadline.look(lattice, &mut self.notes, now, self.settings.interval, time_counts);
         }
     }
@@ -434,7 +421,7 @@ impl Settlement {
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
         let contradicted = if tip.is_contradicted_by(lattice) { Some(tip.number) } else { self.contradicted };
-        let by_notaries = self.witnesses.notaries.as_ref().and_then(Proposer::contradicted);
+        let by_notaries = self.witnesses.notaries.contradicted();
         // The ledger knows all its notaries, but a gateway that it has forgotten needs time to link.
         let has_waited = !self.witnesses.include_gateways() || self.witnesses.has_paused(self.settings.listen, now);
         let has_listened = has_waited && self.witnesses.have_answered(&self.notes, tip.number);
@@ -454,19 +441,15 @@ impl Settlement {
     /// The highest number that is known to have been released.
     fn highest_shown<S: BlockStore>(&self, lattice: &Lattice<S>) -> u64 {
         let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
-        let notarised = self.witnesses.notaries.as_ref().map_or(0, Proposer::released);
+        let notarised = self.witnesses.notaries.released();
         lattice.last_checkpoint().0.max(pending).max(notarised)
     }
 
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = self.highest_shown(lattice);
-        // That costs a write.
-        let is_confirmed =
-            self.is_shared && self.questions > self.confirmed_questions && self.witnesses.notaries.is_none();
-        self.away = Some(Away { confirms: if is_confirmed { self.questions } else { 0 }, ..Away::default() });
+        self.away = Some(Away::default());
         self.request(Task::Read {
-            is_confirmed,
             counted: self.counted_at_read,
             shown: self.shown_at_read,
             read_through: self.evidence.read_through(),
@@ -565,24 +548,22 @@ impl Settlement {
     }
 
     fn commit(&mut self, (entry, away): (Entry, Away)) -> Request {
-        self.away = Some(Away { confirms: self.questions, ..away });
+        self.away = Some(away);
         self.request(Task::Commit(Box::new(entry)))
     }
 }
 
 /// The notaries store an entry before the database does. The database only appends, so it could not undo one that lost.
 impl Settlement {
-    fn offer(&mut self, (entry, away): (Entry, Away)) -> Option<Request> {
-        let Some(notaries) = &mut self.witnesses.notaries else { return Some(self.commit((entry, away))) };
+    fn offer(&mut self, (entry, away): (Entry, Away)) {
         self.proposed = Some((entry.signature(), away));
-        notaries.propose(entry);
-        None
+        self.notaries().propose(entry);
     }
 
     /// A proposal waits as long as too many notaries are away, and the reason for a closing in it may end meanwhile.
     /// Each is withdrawn at most once, since one that comes back has a notary's vote and must be finished.
     fn withdraw_outdated_closings<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
-        let (Some(notaries), Some((own, _))) = (&mut self.witnesses.notaries, &self.proposed) else { return };
+        let (notaries, Some((own, _))) = (&mut self.witnesses.notaries, &self.proposed) else { return };
         if notaries.preparing().is_some_and(|it| it.signature() == *own && !self.closings.still_justify(lattice, it)) {
             notaries.withdraw();
             self.proposed = None;
@@ -592,7 +573,7 @@ impl Settlement {
     /// What cannot wait for the next interval: committing what the notaries have chosen, and reading what one lacks.
     /// [`Settlement::prepare`] does this too, but this needs no lattice, and so need not wait for the device's thread.
     pub(crate) fn work_for_notaries(&mut self, now: Duration) -> Option<Request> {
-        let notaries = self.witnesses.notaries.as_mut()?;
+        let notaries = &mut self.witnesses.notaries;
         notaries.set_time(now);
         if notaries.take_news() {
             self.due = Duration::ZERO;
@@ -620,12 +601,12 @@ impl Settlement {
     }
 
     fn confirm_by_notaries<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
-        let Some(notaries) = &mut self.witnesses.notaries else { return };
+        let notaries = &mut self.witnesses.notaries;
         self.confirmed_questions = self.confirmed_questions.max(notaries.take_confirmed(lattice.last_checkpoint().0));
     }
 
     fn review_notaries(&mut self) {
-        let Some(notaries) = &mut self.witnesses.notaries else { return };
+        let notaries = &mut self.witnesses.notaries;
         notaries.recover();
         if let Some(serial) = notaries.established_roster() {
             self.notes.raise(Note::Notaries, serial);
@@ -633,8 +614,8 @@ impl Settlement {
     }
 
     fn inform_notaries(&mut self) {
-        let has_listened = !self.witnesses.is_listening();
-        let (Some(notaries), Some(tip)) = (&mut self.witnesses.notaries, self.tip) else { return };
+        let has_listened = !self.witnesses.is_listening() && !self.is_restored();
+        let (notaries, Some(tip)) = (&mut self.witnesses.notaries, self.tip) else { return };
         let recorded_roster = self.notes.notes.get(&Note::Notaries).copied();
         notaries.follow(LedgerView { tip, is_behind: tip.number < self.shown_at_read, recorded_roster, has_listened });
     }

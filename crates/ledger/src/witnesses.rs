@@ -6,11 +6,11 @@
 //! | Witnesses | Must store | Must answer |
 //! |---|---|---|
 //! | four notaries | three | three |
-//! | with no notaries, the gateways | none in advance, since each stores a checkpoint before it passes that on | all |
+//! | the gateways, until the first roster has taken over from them | none in advance, since each stores a checkpoint before it passes that on | all |
 //!
 //! From 6 s after a start, a listening ledger answers from what it holds. It signs the state root of its last checkpoint with the
 //! date of the root before, and none if it has lost them all. It tells no owner where her chain ends while it knows that it has gone
-//! back in time, or cannot reach its notaries, or with none its shared database. One that holds a later checkpoint itself cannot be overruled.
+//! back in time, or cannot reach its notaries. One that holds a later checkpoint itself cannot be overruled.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,7 +60,7 @@ impl<W> WitnessSet<W> {
 
 /// Who the witnesses are, and whether the ledger still listens for them.
 pub(crate) struct Witnesses {
-    pub notaries: Option<Proposer>,
+    pub notaries: Proposer,
     started: Duration,
     listening: Option<Listening>,
 }
@@ -72,9 +72,9 @@ struct Listening {
 }
 
 impl Witnesses {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(notaries: Proposer, now: Duration) -> Self {
         let listening = Listening { since: now, gateway_claims: BTreeMap::new() };
-        Self { notaries: None, started: now, listening: Some(listening) }
+        Self { notaries, started: now, listening: Some(listening) }
     }
 
     pub fn is_listening(&self) -> bool {
@@ -100,7 +100,7 @@ impl Witnesses {
 
     /// Whether the ledger may go on from this tip.
     pub fn have_answered(&self, cache: &NoteCache, tip: u64) -> bool {
-        self.awaited_gateways(cache, tip).is_empty() && !self.awaits_notaries(cache, tip)
+        self.awaited_gateways(cache, tip).is_empty() && !self.awaits_notaries(tip)
     }
 
     pub fn awaited_gateways(&self, cache: &NoteCache, tip: u64) -> Vec<Address> {
@@ -110,18 +110,15 @@ impl Witnesses {
         WitnessSet::of_gateways(gateways(&cache.notes)).awaited(tip, |gateway| self.claim_of(gateway))
     }
 
-    pub fn awaits_notaries(&self, cache: &NoteCache, tip: u64) -> bool {
+    pub fn awaits_notaries(&self, tip: u64) -> bool {
         // Once it has listened, a later number is another process's proposal, which the ballots deal with.
         let tip = if self.is_listening() { tip } else { u64::MAX };
-        match &self.notaries {
-            Some(notaries) => !notaries.awaited(tip).is_empty(),
-            None => cache.has(Note::Notaries),
-        }
+        !self.notaries.awaited(tip).is_empty()
     }
 
     pub fn notary_reports(&self, tip: u64) -> Vec<NotaryReport> {
         let listening_at = if self.is_listening() { Some(tip) } else { None };
-        self.notaries.as_ref().map(|notaries| notaries.report(listening_at)).unwrap_or_default()
+        self.notaries.report(listening_at)
     }
 
     pub fn claim_of(&self, gateway: &Address) -> Option<u64> {
@@ -149,6 +146,6 @@ impl Witnesses {
 
     /// Whether the gateways are witnesses.
     pub fn include_gateways(&self) -> bool {
-        self.notaries.as_ref().is_none_or(Proposer::is_replacing_gateways)
+        self.notaries.is_replacing_gateways()
     }
 }

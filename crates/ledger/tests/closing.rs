@@ -84,7 +84,7 @@ impl Office {
     fn restart(&mut self, daily_closings: usize, minute: u32) {
         self.ledger = Process::new(&self.fixture);
         let settings = Settings { daily_closings, ..SETTINGS };
-        self.ledger.settlement = Settlement::new(self.fixture.ledger.clone(), settings, self.ledger.now);
+        self.ledger.restart(&self.fixture, settings);
         self.ledger.settlement.hear_closing_orders([], minute);
         self.finish();
     }

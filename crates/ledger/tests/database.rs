@@ -289,7 +289,7 @@ fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
     let fixture = &economy.fixture;
     let (mut process, mut source) = (Process::new(fixture), in_memory(&fixture.network));
     let settings = Settings { most: Settings::DEFAULT.most, ..SETTINGS };
-    process.settlement = Settlement::new(fixture.ledger.clone(), settings, process.now);
+    process.restart(fixture, settings);
     economy.show(&mut process.lattice);
     let (mut head, mut notes) = (economy.blocks[ACCOUNTS as usize].0, NoteChanges::new());
     let payee = fixture.address(1);
@@ -301,6 +301,7 @@ fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
     }
     process.lattice.update();
     process.finish(&mut source);
+    notes.insert(Note::Notaries, Some(1));
     source.write_notes(&notes).unwrap();
     for place in Place::all(&fixture.network) {
         let mut database = place.connect();

@@ -22,7 +22,7 @@ impl Waiting {
         let fixture = &economy.fixture;
         let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
         database.write_notes(&notes(fixture.address(3))).unwrap();
-        process.settlement = Settlement::new(fixture.ledger.clone(), settings, Duration::ZERO);
+        process.restart(fixture, settings);
         economy.show(&mut process.lattice);
         let source =
             fixture.network.id(&Block::after(&economy.blocks[ACCOUNTS as usize].0, send(fixture.address(1), 70)));
@@ -94,6 +94,19 @@ fn time_in_which_it_waits_for_a_gateway_does_not_count() {
     assert!(case.is_forced_after(20, SECOND));
 }
 
+#[test]
+fn time_with_no_gateway_linked_does_not_count() {
+    let mut case = Waiting::new(SHORT, true, |_| NoteChanges::new());
+    let linked = || [holding(Address::default(), 0)];
+    case.process.settlement.hear(linked());
+    assert!(!case.is_forced_after(45, SECOND));
+    case.process.settlement.hear([]);
+    assert!(!case.is_forced_after(200, SECOND));
+    case.process.settlement.hear(linked());
+    assert!(!case.is_forced_after(45, SECOND));
+    assert!(case.is_forced_after(20, SECOND));
+}
+
 /// A ledger at which account 1 claims a cheat's send that loses, and spends that money.
 struct Victim {
     economy: Economy,
@@ -107,7 +120,7 @@ impl Victim {
     fn new() -> Self {
         let economy = Economy::new(0);
         let (mut process, database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
-        process.settlement = Settlement::new(economy.fixture.ledger.clone(), SHORT, Duration::ZERO);
+        process.restart(&economy.fixture, SHORT);
         economy.show(&mut process.lattice);
         Self { economy, process, database }
     }
@@ -161,7 +174,7 @@ impl Victim {
     }
 
     fn restart(&mut self) {
-        self.process.settlement = Settlement::new(self.economy.fixture.ledger.clone(), SHORT, self.process.now);
+        self.process.restart(&self.economy.fixture, SHORT);
     }
 }
 
@@ -297,7 +310,7 @@ fn a_cheat_s_hour_is_no_longer_for_an_accomplice_with_whom_he_takes_turns() {
     let mut case = Victim::new();
     // Each turn would fill one of the rig's checkpoints, and the next would follow at once.
     let settings = Settings { most: Settings::DEFAULT.most, ..SHORT };
-    case.process.settlement = Settlement::new(case.economy.fixture.ledger.clone(), settings, Duration::ZERO);
+    case.process.restart(&case.economy.fixture, settings);
     let mut fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
     let mut accomplice = case.open(3);
     for _ in 0..100 {

@@ -31,7 +31,7 @@ impl Valley {
     /// Starts a process with the shipped settings, and lets it run for a year with these gateways linked.
     fn run(&mut self, linked: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) -> Process {
         let mut process = Process::new(&self.economy.fixture);
-        process.settlement = Settlement::new(self.economy.fixture.ledger.clone(), Settings::DEFAULT, Duration::ZERO);
+        process.restart(&self.economy.fixture, Settings::DEFAULT);
         self.economy.show(&mut process.lattice);
         process.settlement.hear(linked);
         process.finish(&mut self.database);

@@ -7,5 +7,6 @@ mod deadline;
 mod golden;
 mod handover;
 mod listening;
+mod notaries;
 mod rig;
 mod settlement;

@@ -127,9 +127,9 @@ fn a_deposed_primary_does_not_pass_for_a_database_that_has_gone_back_in_time() {
     assert_eq!(woken.settlement.state(), State::Signing);
 }
 
-/// A process that shares its database must not speak for it unless it can read it.
+/// A deposed primary answers plain reads, so only the notaries can say that a process lacks nothing.
 #[test]
-fn a_process_counts_its_reads_of_a_shared_database_only_while_they_succeed() {
+fn a_read_of_the_database_confirms_no_question() {
     let _turn = TURN.lock();
     let mut economy = Economy::new(0);
     economy.grow(1);
@@ -137,17 +137,11 @@ fn a_process_counts_its_reads_of_a_shared_database_only_while_they_succeed() {
         let (mut database, mut process) = (place.connect(), Process::new(&economy.fixture));
         economy.show(&mut process.lattice);
         process.finish(&mut *database);
-        let confirmed = |process: &Process| process.settlement.report().confirmed_questions;
-        let is_shared = !matches!(place, Place::Sqlite(_));
-        let read_before = process.prepare().unwrap();
         process.settlement.set_questions(1);
-        process.settlement.release(&mut process.lattice, read_before.run(&mut *database)).unwrap();
-        assert_eq!(confirmed(&process), is_shared.then_some(0), "a deposed primary answers plain reads");
-        process.finish(&mut *database);
-        assert_eq!(confirmed(&process), is_shared.then_some(1));
-        place.execute("ALTER TABLE checkpoints RENAME TO gone").unwrap();
-        process.settlement.set_questions(2);
-        (0..5).for_each(|_| assert!(process.step(&mut *database).is_err()));
-        assert_eq!(confirmed(&process), is_shared.then_some(1));
+        for (in_reach, confirmed) in [(0..2, 0), (0..3, 1)] {
+            process.notaries.reach_only(in_reach);
+            process.finish(&mut *database);
+            assert_eq!(process.settlement.report().confirmed_questions, Some(confirmed));
+        }
     }
 }

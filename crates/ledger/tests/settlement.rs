@@ -1,7 +1,6 @@
 //! Settlement under crashes, rivals and forgetful databases, on every database to hand.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::rig::*;
 use kestrel_lattice::fixture::{Fixture, send};
@@ -291,7 +290,7 @@ fn an_old_log_whose_number_has_been_signed_again_is_refused_before_anybody_sees_
 fn a_ledger_listens_before_it_first_signs() {
     let economy = Economy::new(0);
     let (mut process, mut database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
-    process.settlement = Settlement::new(economy.fixture.ledger.clone(), Settings::DEFAULT, Duration::ZERO);
+    process.restart(&economy.fixture, Settings::DEFAULT);
     economy.show(&mut process.lattice);
     while process.now < Settings::DEFAULT.listen {
         assert_eq!(database.tip(), Ok(Tip::default()));

@@ -76,13 +76,13 @@ pub struct SettlementReport {
     pub is_listening: bool,
     /// Its list of them.
     pub gateways: GatewayList,
-    /// Its notaries, if it has any.
+    /// Its notaries.
     pub notaries: Vec<NotaryReport>,
     /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
     pub is_caught_up: bool,
-    /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
+    /// Whether its database is marked as having gone back in time, or its notaries have yet to say that it has not.
     pub may_be_restored: bool,
-    /// If another process may sign with the same database or notaries: how many of [`Device::questions_about_heads`] had come
+    /// If another process may sign with the same notaries: how many of [`Device::questions_about_heads`] had come
     /// before this one last made sure that it lacks nothing. No clock can stand in for that, since a memory image's stands still.
     pub confirmed_questions: Option<u64>,
     /// The orders to close accounts that its entries hold.
@@ -179,6 +179,8 @@ impl<D: Disk> Device<D> {
         ledger.report = report.into();
         let SettlementReport { state, is_caught_up, confirmed_questions, .. } = ledger.report;
         full.serving.head_queries.confirm(confirmed_questions);
+        // An empty database looks whole until the notaries have been heard.
+        let is_caught_up = is_caught_up && !ledger.report.awaits_notaries();
         ledger.has_read_database |= is_caught_up || matches!(state, SettlementState::Equivocation(_));
         if is_caught_up {
             full.lattice.store_mut().set_caught_up(true);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Database, DatabaseError, Note, Postgres, Replication, RosterFile, Settings, Sqlite};
+use kestrel_ledger::{Database, DatabaseError, Postgres, Replication, Settings, Sqlite, Survey};
 use kestrel_node::files;
 use kestrel_store::Folder;
 
@@ -44,11 +44,8 @@ pub struct Args {
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
-    // Gains a ledger that resumes by itself whichever gateways are cut off, and that never releases a number twice, even
-    // from a memory image. Off because it needs four machines, which only the agency can name. Turn it on for every real
-    // ledger. See journal/notaries.md.
-    /// The roster from `kestrel appoint-notaries`, which is read again when it changes. Without notaries, every start
-    /// waits for all gateways
+    /// The roster from `kestrel appoint-notaries`, which is read again when it changes [default: notaries.json beside
+    /// the network's file]
     #[arg(long, value_name = "FILE")]
     notaries: Option<PathBuf>,
     // Gains an end to the wait of a send whose money was invented, with no word from the agency; that was not measured.
@@ -116,7 +113,8 @@ impl clap::FromArgMatches for Place {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { device, mirror, database, unreplicated, notaries, deadline, cheat_deadline, daily_closings } = args;
-    let notaries = notaries.or(Some(device.network.with_file_name("notaries.json")).filter(|file| file.exists()));
+    let roster_file = notaries::roster_file(notaries, &device.network);
+    let is_shared = database.is_some();
     let mut config = device.config(Vec::new())?;
     let network = &config.network;
     // Opening the database may repair it, which must not happen under a process that is using it.
@@ -128,7 +126,8 @@ pub fn run(args: Args) -> Result<()> {
         dir.map(|dir| Folder::lock(dir).with_context(|| dir.display().to_string())).transpose()
     };
     lock_mirror()?;
-    let roster = notaries.map(|file| RosterFile::read(&file, network)).transpose().map_err(anyhow::Error::msg)?;
+    // Before the database is opened, so that the earlier release can go on until the notaries are ready.
+    let roster = notaries::read(&roster_file.context(notaries::NONE_APPOINTED)?, network)?;
     let mut database = match database {
         None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
@@ -143,7 +142,15 @@ pub fn run(args: Args) -> Result<()> {
     };
     // It exists by now. No backup or restore may write to it while the ledger runs.
     let _mirror = lock_mirror()?;
-    // Only the database knows whether it belongs to the network's first ledger key or a later one.
+    // The network's file names only the first ledger key. If the database is lost, the notaries know of a later one.
+    let key = config.identity.key.public();
+    if key != *database.network().ledger() && database.tip()?.number == 0 {
+        let survey = Survey::take(network, &config.identity, Some(roster.rosters.clone()), Vec::new());
+        let later = survey.network().filter(|later| *later.ledger() == key).context(
+            "that is not the key of this network's ledger, as far as its empty database and the notaries in reach know",
+        )?;
+        database.follow_key(later)?;
+    }
     config.network = config.network.with_handover(database.network().handover());
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
     // The file of the network's keys names only the first ledger key, so gateways know a later one by its voucher alone.
@@ -152,14 +159,7 @@ pub fn run(args: Args) -> Result<()> {
         "this ledger key has replaced an earlier one, and has no voucher, so no gateway would link to it. Give what \
          `kestrel key public` prints to `kestrel enrol` at the agency's node or a kiosk, and its answer to `kestrel key accept`"
     );
-    if roster.is_none() {
-        ensure!(
-            !database.operator_notes().is_ok_and(|notes| notes.contains_key(&Note::Notaries)),
-            "this ledger has notaries, and must not sign without them: name their roster with --notaries FILE"
-        );
-        tracing::warn!("the ledger has no notaries (--notaries FILE): after every start it waits for all its gateways");
-    }
-    if database.is_shared() {
+    if is_shared {
         make_reset_salt(&config.data).with_context(|| config.data.display().to_string())?;
     }
     let seconds = |seconds: u32| Duration::from_secs(seconds.into());
@@ -199,7 +199,7 @@ fn open_database(url: &str, replication: Replication, network: &Network) -> Resu
     ensure!(database.network() == network, DatabaseError::Foreign("that database".into()));
     if replication == Replication::Waived {
         tracing::warn!(
-            "commits need no standby (--unreplicated): if the database goes back in time, only a gateway can tell"
+            "commits need no standby (--unreplicated): if the database goes back in time, the notaries must refill it"
         );
     }
     Ok(Box::new(database))

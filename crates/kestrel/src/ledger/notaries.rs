@@ -6,11 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Network;
-use kestrel_ledger::{Member, Notary, Roster, SqliteStore};
+use kestrel_ledger::{Member, Notary, Roster, RosterFile, Rosters, SqliteStore};
 use kestrel_node::files;
 use kestrel_store::Folder;
 
 use crate::key;
+
+pub const NONE_APPOINTED: &str = "the ledger must not sign without notaries. Start four with `kestrel notary`, each on a \
+    machine of its own, have the agency run `kestrel appoint-notaries`, and name that roster with --notaries FILE. See \
+    docs/notaries.md";
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -39,6 +43,12 @@ pub struct Appoint {
     network: PathBuf,
     #[command(flatten)]
     agency: key::Args,
+    // Gains a start when the earlier notaries are gone; there is no gain to measure. Off because a ledger that has lost
+    // its database would then sign numbers again. Give it only if they never served the present ledger key. See
+    // journal/fresh-roster.md.
+    /// Let the ledger begin with these notaries without asking the earlier ones, who never served its key
+    #[arg(long)]
+    forget_earlier: bool,
 }
 
 pub fn serve(Serve { network, key, data, listen }: &Serve) -> Result<()> {
@@ -49,28 +59,54 @@ pub fn serve(Serve { network, key, data, listen }: &Serve) -> Result<()> {
     Ok(kestrel_ledger::serve_notary(notary, key, *listen)?)
 }
 
-pub fn appoint(Appoint { roster: file, members, network, agency }: &Appoint) -> Result<()> {
+pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier }: &Appoint) -> Result<()> {
+    let copy = agencys_copy(agency);
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     let in_file = || file.display().to_string();
-    let roster = Roster::sign(&network, &agency, next_serial(file, &network).with_context(in_file)?, members)?;
-    files::replace(file, 0o644, roster.to_json().as_bytes()).with_context(in_file)?;
+    let mut earlier = earlier_rosters(file, &network).with_context(in_file)?;
+    earlier.extend(earlier_rosters(&copy, &network).with_context(|| copy.display().to_string())?);
+    earlier.sort_by_key(Roster::serial);
+    earlier.dedup();
+    // The time, so that a later roster wins even if no earlier one is at hand.
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let serial = earlier.last().map_or(now, |last| now.max(last.serial() + 1));
+    if *forget_earlier {
+        earlier.clear();
+    }
+    let rosters = Rosters { latest: Roster::sign(&network, &agency, serial, members)?, earlier };
+    files::replace(file, 0o644, rosters.to_json().as_bytes()).with_context(in_file)?;
+    if let Err(error) = files::replace(&copy, 0o644, rosters.to_json().as_bytes()) {
+        eprintln!("{}: {error}. So write the next roster over {}.", copy.display(), file.display());
+    }
     println!(
         "Wrote {}. {} of these {} notaries must store each checkpoint.",
         file.display(),
-        roster.quorum(),
+        rosters.latest.quorum(),
         members.len()
     );
     println!("Start the ledger with `--notaries` and that file, or copy it over the file of a running ledger.");
     Ok(())
 }
 
-/// The time, so that a later roster wins even if the earlier file is not at hand.
-fn next_serial(file: &Path, network: &Network) -> Result<u64> {
-    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+/// The file that the operator has named, or else the one beside the network's file, if that exists.
+pub fn roster_file(named: Option<PathBuf>, network_file: &Path) -> Option<PathBuf> {
+    named.or(Some(network_file.with_file_name("notaries.json")).filter(|file| file.exists()))
+}
+
+/// Where the agency keeps its last roster, so that the next names it even if it is written to another file.
+pub fn agencys_copy(agency: &key::Args) -> PathBuf {
+    agency.path().with_added_extension("notaries")
+}
+
+pub fn read(file: &Path, network: &Network) -> Result<RosterFile> {
+    RosterFile::read(file, network).map_err(anyhow::Error::msg)
+}
+
+fn earlier_rosters(file: &Path, network: &Network) -> Result<Vec<Roster>> {
     match std::fs::read(file) {
-        Ok(json) => Ok(now.max(Roster::from_json(network, &json)?.serial() + 1)),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(now),
+        Ok(json) => Ok(Rosters::from_json(network, &json)?.all().cloned().collect()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         Err(error) => Err(error.into()),
     }
 }

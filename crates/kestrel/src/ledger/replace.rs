@@ -1,5 +1,7 @@
 //! `kestrel replace-ledger`: the agency names a new ledger key, and makes that key's ledger.
 
+mod quorum;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
@@ -9,8 +11,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Address, BlockId, Lattice, Network, Proof, Ref, SecretKey};
 use kestrel_ledger::{
-    Change, Database, DatabaseError, HandoverPlan, InheritedDecisions, Notary, NotaryHistory, Note, NoteChanges,
-    Postgres, Settings, SqliteStore,
+    AnyNotary, Change, Database, DatabaseError, HandoverPlan, InheritedDecisions, NotaryHistory, Note, NoteChanges,
+    Postgres, Settings, SqliteStore, Tip,
 };
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
@@ -62,16 +64,30 @@ pub struct Args {
     /// that key was stolen, this makes the thief's forgeries final
     #[arg(long)]
     trust_replaced_key: bool,
+    /// The roster of the old ledger's notaries, of whom a quorum must run or be sides [default: notaries.json beside the
+    /// network's file, or the last that the agency's key has signed]
+    #[arg(long, value_name = "FILE")]
+    notaries: Option<PathBuf>,
+    // Gains the checkpoints that no side has; there is no gain to measure. Off because a thief of the old key can write
+    // to the notaries too. Give it if that key cannot have been stolen. See journal/replace-ledger-needs-a-quorum.md.
+    /// Keep the checkpoints that only the notaries hold. To give a notary's folder as a side says the same
+    #[arg(long)]
+    trust_notaries: bool,
+    // Gains a new ledger when the notaries are lost or hold forgeries; there is no gain to measure. Off because it can
+    // undo final payments. Give it only then. See journal/replace-ledger-needs-a-quorum.md.
+    /// Go on from the sides alone, because the notaries are gone for good, or a thief of the old key has written to them
+    #[arg(long, conflicts_with = "trust_notaries")]
+    ignore_notaries: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let Args { dir, network, agency, lock, database, even_if_incomplete, trust_replaced_key, .. } = args;
-    let (network, agency) = (files::read_network(network)?, agency.open()?.key);
-    ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
+    let (network, agency) = (files::read_network(network)?, agency.open()?);
+    ensure!(agency.key.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
-    let Sides { lattices: sides, gateways, forced, decisions, signatures, _locks } =
-        busy("reading the sides", || Sides::read(args, &network))?;
+    let Sides { lattices: sides, gateways, notes, decisions, signatures, _locks, .. } =
+        busy("reading the sides", || Sides::read(args, &network, &agency))?;
     if !trust_replaced_key {
         ensure!(
             !sides.iter().any(|side| rests_on_replaced_key(side, &sides)),
@@ -100,7 +116,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     // The key is made here, so that it can never have signed anything else.
     let key = SecretKey::from_seed(rand::random());
-    plan.sign(&mut merged, &agency, &key, std::time::UNIX_EPOCH.elapsed()?.as_secs());
+    plan.sign(&mut merged, &agency.key, &key, std::time::UNIX_EPOCH.elapsed()?.as_secs());
     merged.store_mut().commit()?;
     merged.store_mut().sync()?;
     match database {
@@ -112,11 +128,11 @@ pub fn run(args: &Args) -> Result<()> {
     busy("writing the database", || {
         Ok(kestrel_ledger::record_checkpoints_with(&merged, &key, &mut *database, &decisions)?)
     })?;
-    database.write_notes(&forced)?;
+    database.write_notes(&notes)?;
     let changes = plan.changes(&merged);
     fs::write(dir.join("conflicts.csv"), conflicts_csv(&changes))?;
     // Last, so that an unfinished ledger cannot be started.
-    let enrolment = Some(network.enrol(&agency, None, key.public()));
+    let enrolment = Some(network.enrol(&agency.key, None, key.public()));
     KeyFile::new(&Identity { key, enrolment }, passphrase.as_deref()).create(&dir.join("ledger.key"))?;
 
     let (common, last) = (plan.common(), merged.last_checkpoint().0);
@@ -139,8 +155,10 @@ struct Sides {
     lattices: Vec<Stored>,
     /// The gateways that their databases list.
     gateways: BTreeSet<Address>,
-    /// The agency's orders to force a send that those databases still have.
-    forced: NoteChanges,
+    /// The folders of notaries among them.
+    notaries: Vec<AnyNotary>,
+    /// The notes that the new database inherits.
+    notes: NoteChanges,
     decisions: InheritedDecisions,
     /// What those databases have of the signatures of last blocks that a side lacks.
     signatures: BTreeMap<BlockId, Arc<Proof>>,
@@ -148,7 +166,7 @@ struct Sides {
 }
 
 impl Sides {
-    fn read(args: &Args, network: &Network) -> Result<Self> {
+    fn read(args: &Args, network: &Network, agency: &Identity) -> Result<Self> {
         let mut sides = Self::default();
         let mut postgres = args.side_database.as_deref().map(|url| super::read(None, Some(url))).transpose()?;
         for data in &args.side {
@@ -157,6 +175,10 @@ impl Sides {
         // No side may have been a ledger's folder.
         if let Some(database) = &mut postgres {
             sides.add_database(args, &mut **database, network)?;
+        }
+        sides.hear_notaries(args, network, agency)?;
+        if args.trust_replaced_key {
+            sides.add_replaced_keys(args, network)?;
         }
         Ok(sides)
     }
@@ -171,8 +193,11 @@ impl Sides {
     ) -> Result<()> {
         let mut folder = Folder::lock(data)?;
         if SqliteStore::is_in(data) {
-            let notary = Notary::open(network, SqliteStore::open(data)?)?;
-            return self.add_database(args, &mut NotaryHistory(notary), network);
+            let mut notary = AnyNotary::in_folder(network, data)?;
+            self.add_database(args, &mut NotaryHistory(&mut notary), network)?;
+            self.notaries.push(notary);
+            self._locks.push(folder);
+            return Ok(());
         }
         let mut own = match super::read(Some(data), None) {
             Ok(database) => Some(database),
@@ -213,12 +238,13 @@ impl Sides {
         self.decisions.inherit(database)?;
         let notes = database.notes()?;
         self.gateways.extend(kestrel_ledger::gateways(&notes));
-        let forced = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_)));
-        self.forced.extend(forced.map(|(note, value)| (note, Some(value))));
+        let inherited = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_) | Note::Waiting(_)));
+        for (note, value) in inherited {
+            let known = self.notes.entry(note).or_default();
+            *known = Some(value).max(*known);
+        }
         let tip = database.tip()?;
-        let has_tip = |side: &Stored| {
-            side.last_checkpoint().0 >= tip.number && (tip.number == 0 || side.holds_checkpoint(tip.number, &tip.hash))
-        };
+        let has_tip = |side: &Stored| has_counted(side, tip);
         if !self.lattices.iter().any(has_tip) {
             // This log is never committed, so its file is not needed once it is open.
             let scratch = args.dir.join("scratch");
@@ -237,6 +263,15 @@ impl Sides {
     }
 }
 
+fn has_counted(side: &Stored, tip: Tip) -> bool {
+    side.last_checkpoint().0 >= tip.number && (tip.number == 0 || side.holds_checkpoint(tip.number, &tip.hash))
+}
+
+fn has_later_key(sides: &[Stored], than: &Network) -> bool {
+    let mut handovers = sides.iter().filter_map(|side| side.network().handover()?.handover.as_ref());
+    handovers.any(|handover| handover.replaces(than))
+}
+
 fn catch_up(database: &mut dyn Database, lattice: &mut Stored, network: &Network) -> Result<()> {
     ensure!(database.network() == network, "the database belongs to another network");
     while kestrel_ledger::catch_up(database, lattice, Settings::DEFAULT.most)? {}
@@ -252,9 +287,7 @@ fn is_of_a_ledger(folder: &mut Folder) -> Result<bool> {
 
 /// Whether a side has missed a handover that another knows, or has yet to drop the blocks that only the old key proves.
 fn rests_on_replaced_key(side: &Stored, all: &[Stored]) -> bool {
-    let mut handovers = all.iter().filter_map(|other| other.network().handover()?.handover.as_ref());
-    handovers.any(|handover| handover.replaces(side.network()))
-        || side.refs(0..side.len()).any(|at| side.may_become_void(at))
+    has_later_key(all, side.network()) || side.refs(0..side.len()).any(|at| side.may_become_void(at))
 }
 
 fn last_blocks(side: &Stored) -> impl Iterator<Item = Ref> {

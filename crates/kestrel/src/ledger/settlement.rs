@@ -95,8 +95,11 @@ fn show_notaries(notaries: &Value) {
     if !list(notaries).any(|notary| notary["awaited"] == true) {
         return;
     }
-    if list(notaries).all(|notary| notary["checkpoint"] == 0) {
-        println!("None of them knows this ledger. If the roster has just changed, put the earlier one back first.");
+    let present = Vec::from_iter(list(notaries).filter(|notary| notary["present"] == true));
+    if present.len() > 2 && present.iter().all(|notary| notary["checkpoint"] == 0) {
+        println!(
+            "None that answers knows this ledger, so it waits for the notaries of an earlier roster. See docs/notaries.md."
+        );
     } else {
         println!("Nothing becomes final until more notaries have been heard.");
     }

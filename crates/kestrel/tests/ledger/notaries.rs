@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use kestrel_ledger::{Database, Note, Sqlite};
 use serde_json::{Value, json};
 
 use super::{PATIENCE, Valley, settled};
@@ -95,6 +96,14 @@ fn a_restart_needs_three_notaries_and_no_absent_gateway_and_every_console_says_w
 fn a_ledger_that_gains_notaries_hears_its_gateways_one_last_time_and_can_then_lose_its_database() {
     let valley = Valley::forge();
     settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    // As if an earlier release had settled that without notaries.
+    Sqlite::in_folder(&valley.path("net/ledger")).unwrap().write_notes(&[(Note::Notaries, None)].into()).unwrap();
+    ["net/notaries.json", "net/keys/0.key.notaries"]
+        .iter()
+        .for_each(|file| fs::remove_file(valley.path(file)).unwrap());
+    let refusal = valley.output(&format!("ledger {}", valley.flags("ledger", "net/ledger", 9000))).unwrap_err();
+    assert!(refusal.contains("must not sign without notaries") && refusal.contains("appoint-notaries"), "{refusal}");
+
     let [first, _second, _third, _fourth] = valley.four_notaries();
     let (ledger, kiosk) = (valley.ledger(FLAGS), valley.gateway(2));
     wait_for_halt(&kiosk, json!("awaits-gateways"));
@@ -171,6 +180,46 @@ fn a_new_ledger_key_starts_from_a_notary_and_the_notaries_then_refuse_the_old_ke
     PATIENCE.until(|| old.status().is_some_and(|status| status["provisional"] != 0));
     wait_for_halt(&old, json!("awaits-notaries"));
     assert_eq!(old.status().unwrap()["checkpoint"], last);
+}
+
+#[test]
+fn a_new_ledger_key_needs_a_quorum_of_notaries_and_the_operators_word_on_what_only_they_hold() {
+    let valley = Valley::forge();
+    let [first, second, _third, _fourth] = valley.four_notaries();
+    let ledger = valley.ledger(FLAGS);
+    settled(&[&ledger, &valley.gateway(1)]);
+    valley.output("backup saved --data net/ledger").unwrap();
+    settled(&[&ledger, &valley.gateway(2)]);
+    drop((ledger, first, second));
+
+    let replace = |words: &str| valley.output(&format!("replace-ledger {words} {AS_AGENCY} --side saved"));
+    assert!(replace("new --side notary0 --even-if-incomplete").unwrap_err().contains("too few notaries"));
+    let _restarted = [0, 1].map(|index| valley.notary(index));
+    assert!(replace("new").unwrap_err().contains("--trust-notaries"));
+    replace("new --trust-notaries").unwrap();
+    replace("stolen --ignore-notaries").unwrap();
+    let count = |data| valley.postings(data).lines().count();
+    assert_eq!(["new/ledger", "stolen/ledger"].map(count), [count("saved") + 8, count("saved")]);
+
+    valley.output("backup saved-anew --data new/ledger").unwrap();
+    assert!(valley.output("restore saved-anew --data restored").unwrap().contains("from its notaries"));
+}
+
+#[test]
+fn a_roster_names_the_earlier_ones_even_in_a_new_file_and_the_ledger_says_when_its_file_is_outdated() {
+    let valley = Valley::forge();
+    let _notaries = valley.four_notaries();
+    fs::rename(valley.path("notaries.json"), valley.path("first.json")).unwrap();
+    valley.appoint(&[0, 1, 2, 3]).unwrap();
+    let read = |file| serde_json::from_slice::<Value>(&fs::read(valley.path(file)).unwrap()).unwrap();
+    assert_eq!(read("notaries.json")["earlier"], json!([read("first.json")]));
+
+    let ledger = valley.ledger(FLAGS);
+    settled(&[&ledger, &valley.gateway(1)]);
+    let has_warned = || valley.ledger_log().contains("older than the roster in force");
+    assert!(!has_warned());
+    fs::rename(valley.path("first.json"), valley.path("notaries.json")).unwrap();
+    PATIENCE.until(has_warned);
 }
 
 #[test]

@@ -25,15 +25,13 @@ pub fn create(dir: &Path, network: &Network) -> Result<(), DatabaseError> {
 pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<dyn Database + Send>, DatabaseError> {
     let Some(mirror_dir) = mirror else {
         let database = open_copy(dir, network)?;
-        tracing::warn!(
-            "the database has no mirror (--mirror DIR): if this disk goes back in time, only a gateway can tell"
-        );
+        tracing::warn!("the database has no mirror (--mirror DIR): if this disk is lost, the notaries must refill it");
         return Ok(Box::new(database));
     };
     if dir.canonicalize().is_ok_and(|dir| mirror_dir.canonicalize().is_ok_and(|mirror| mirror == dir)) {
         return Err(DatabaseError::Failed("the mirror must be another folder, on another disk".into()));
     }
-    let (main, mirror) = match (open_copy(dir, network), open_copy(mirror_dir, network)) {
+    let (mut main, mirror) = match (open_copy(dir, network), open_copy(mirror_dir, network)) {
         (Ok(main), Ok(mirror)) => (main, mirror),
         (Ok(mut main), Err(error)) => {
             let notes = main.notes()?;
@@ -46,6 +44,10 @@ pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<
         }
         (Err(error), Err(_)) => return Err(error),
     };
+    // `kestrel create-ledger` knows only the network's first key.
+    if main.network().handover().is_none() && mirror.network().handover().is_some() && main.tip()?.number == 0 {
+        main.follow_key(mirror.network())?;
+    }
     require_key(&mirror, main.network(), mirror_dir)?;
     let mut database = Mirrored { main, mirror };
     database.tip()?;

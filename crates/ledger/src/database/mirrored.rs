@@ -19,6 +19,11 @@ impl<B: Database> Database for Mirrored<B> {
         self.main.network()
     }
 
+    fn follow_key(&mut self, network: &Network) -> Result<(), DatabaseError> {
+        self.mirror.follow_key(network)?;
+        self.main.follow_key(network)
+    }
+
     /// Refills the shorter copy from the longer first.
     fn tip(&mut self) -> Result<Tip, DatabaseError> {
         let mut copies = [(self.main.tip()?, &mut self.main, "main"), (self.mirror.tip()?, &mut self.mirror, "mirror")];

@@ -70,9 +70,9 @@ pub trait Database {
         self.notes()
     }
 
-    /// Whether a ledger process on another machine may be signing with it too.
-    fn is_shared(&self) -> bool {
-        false
+    /// Gives a database that has no entries to the ledger key that `network` follows.
+    fn follow_key(&mut self, _network: &Network) -> Result<(), DatabaseError> {
+        Err(DatabaseError::OtherKey("that database".into()))
     }
 
     /// Writes and deletes notes, durably.

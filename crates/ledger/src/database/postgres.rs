@@ -200,8 +200,14 @@ impl Database for Postgres {
             .run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'notaries', 'forced')").await)
     }
 
-    fn is_shared(&self) -> bool {
-        true
+    fn follow_key(&mut self, network: &Network) -> Result<(), DatabaseError> {
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            begin_write(primary).await?;
+            primary.client.execute("UPDATE network SET handover = $1", &[&encode_handover(network)]).await?;
+            primary.commit(self.replication == Replication::Required).await
+        })?;
+        self.network = network.clone();
+        Ok(())
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {

@@ -140,6 +140,12 @@ impl Database for Sqlite {
         &self.network
     }
 
+    fn follow_key(&mut self, network: &Network) -> Result<(), DatabaseError> {
+        self.connection.execute("UPDATE network SET handover = ?", [encode_handover(network)])?;
+        self.network = network.clone();
+        Ok(())
+    }
+
     fn tip(&mut self) -> Result<Tip, DatabaseError> {
         tip(&self.connection)
     }

@@ -9,6 +9,9 @@ use super::message::{Ballot, NotaryAnswer, NotaryRequest, NotaryState, Progress,
 use crate::entry::Proposal;
 use crate::{DatabaseError, Entry, Tip};
 
+/// The last record for a replaced ledger key is filed among its entries, under this number.
+pub(super) const LAST_RECORD: u64 = 0;
+
 /// A notary's disk. Entries are filed by ledger key, so those of a replaced key stay.
 pub trait NotaryStore {
     /// The record that was last saved.
@@ -76,23 +79,33 @@ impl<S: NotaryStore> Notary<S> {
         self.record.state.tip()
     }
 
+    pub(super) fn state(&self) -> &NotaryState {
+        &self.record.state
+    }
+
+    /// The proposal that it has voted for, and the ballot.
+    pub(super) fn vote(&self) -> Option<(Ballot, &Proposal)> {
+        self.record.state.vote().zip(self.record.proposal.as_ref())
+    }
+
     /// Its store.
     pub fn store(&self) -> &S {
         &self.store
     }
 
-    /// Handles a request that came on a link from this key.
+    /// Handles a request that came on a link from this key. The agency may read, and only the ledger may write.
     pub fn handle(&mut self, from: &PublicKey, request: NotaryRequest) -> Result<NotaryAnswer, NotaryError> {
         let NotaryRequest { handover, progress, step } = request;
         if let Some(handover) = handover {
             self.follow_key_rotation(handover)?;
         }
-        if from != self.network.ledger() {
+        let only_reads = progress.is_none() && matches!(step, Step::SendRecord | Step::SendEntries(_));
+        if from != self.network.ledger() && !(only_reads && from == self.network.agency()) {
             return Err(NotaryError::NotTheLedger);
         }
 
         let before = self.record.state.clone();
-        let (mut released, mut proposal, mut entries) = (Vec::new(), None, Vec::new());
+        let (mut released, mut proposal, mut entries, mut record) = (Vec::new(), None, Vec::new(), None);
         let progress = progress.filter(|progress| self.is_current(progress));
         let may_vote = progress.is_some();
         if let Some(progress) = progress {
@@ -110,6 +123,7 @@ impl<S: NotaryStore> Notary<S> {
             Step::SendProposal => proposal.clone_from(&self.record.proposal),
             Step::SendEntries(first) => entries = self.entries_from(first)?,
             Step::Backfill(entries) => released.extend(entries),
+            Step::SendRecord => record = Some(self.record.encode(&self.network)),
         }
         if self.record.state != before || !released.is_empty() {
             self.save(&released)?;
@@ -118,7 +132,7 @@ impl<S: NotaryStore> Notary<S> {
         let gaps = Vec::from_iter(self.record.held.gaps(&(1..self.tip().number + 1)));
         let missing = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let last_gap = gaps.last().cloned().unwrap_or_default();
-        Ok(NotaryAnswer { state: self.record.state.clone(), last_gap, missing, proposal, entries })
+        Ok(NotaryAnswer { state: self.record.state.clone(), last_gap, missing, proposal, entries, record })
     }
 
     /// A released entry. One that the disk has damaged counts as missing from now on.
@@ -155,10 +169,11 @@ impl<S: NotaryStore> Notary<S> {
         if !is_news || !carrier.is_authentic(&self.network) {
             return Ok(());
         }
+        let (old_key, old_record) = (self.network.ledger().address(), self.record.encode(&self.network));
         self.network = self.network.with_handover(Some(&carrier));
         tracing::warn!(ledger = %self.network.ledger().address(), "the agency has named a new ledger key");
         self.record = Record { handover: Some(carrier), ..Record::default() };
-        self.save(&[])
+        self.store.save(&self.record.encode(&self.network), old_key, &[(LAST_RECORD, old_record)])
     }
 
     /// A ledger that knows less than the notary gets no vote. It learns the rest from the answer.

@@ -116,14 +116,17 @@ impl Contact {
         if is_in_database { Some(gap) } else { None }
     }
 
+    /// The entry that it lacks next, if the database could not supply that.
+    pub fn unsupplied_entry(&self, now: Duration) -> Option<u64> {
+        if now < self.backfill_paused_until { self.heard.as_ref()?.last_gap.clone().next_back() } else { None }
+    }
+
     pub fn has_backfill(&self) -> bool {
         !self.backfill.is_empty()
     }
 
     pub fn set_backfill(&mut self, entries: Vec<Entry>, now: Duration) {
-        if entries.is_empty() {
-            self.backfill_paused_until = now + BACKFILL_RETRY;
-        }
+        self.backfill_paused_until = if entries.is_empty() { now + BACKFILL_RETRY } else { now };
         self.backfill = entries;
     }
 

@@ -1,4 +1,4 @@
-//! A stopped notary's entries, read as a database, so that a new ledger key can start from them.
+//! A notary's entries, read as a database, so that a new ledger key can start from them.
 
 use kestrel_lattice::{Network, Posting};
 
@@ -6,9 +6,9 @@ use super::{Notary, NotaryStore};
 use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
 
 /// A notary as a read-only [`Database`]. It has no notes and no table of postings.
-pub struct NotaryHistory<S>(pub Notary<S>);
+pub struct NotaryHistory<'a, S>(pub &'a mut Notary<S>);
 
-impl<S: NotaryStore> Database for NotaryHistory<S> {
+impl<S: NotaryStore> Database for NotaryHistory<'_, S> {
     fn network(&self) -> &Network {
         self.0.network()
     }
@@ -18,7 +18,7 @@ impl<S: NotaryStore> Database for NotaryHistory<S> {
     }
 
     fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
-        let lacking = || DatabaseError::Failed(format!("this notary lacks entry {number}, so name another"));
+        let lacking = || DatabaseError::Failed(format!("a notary lacks entry {number}"));
         self.0.entry(number)?.ok_or_else(lacking)
     }
 
@@ -27,18 +27,18 @@ impl<S: NotaryStore> Database for NotaryHistory<S> {
     }
 
     fn append(&mut self, _: &Entry) -> Result<(), DatabaseError> {
-        Err(unsupported())
+        Err(read_only())
     }
 
     fn postings(&mut self, _: u64, _: u32) -> Result<Vec<Posting>, DatabaseError> {
-        Err(unsupported())
+        Err(read_only())
     }
 
     fn write_notes(&mut self, _: &NoteChanges) -> Result<(), DatabaseError> {
-        Err(unsupported())
+        Err(read_only())
     }
 }
 
-fn unsupported() -> DatabaseError {
-    DatabaseError::Failed("only entries can be read from a notary's folder".into())
+pub(super) fn read_only() -> DatabaseError {
+    DatabaseError::Failed("a notary only has entries, and only the ledger writes them".into())
 }

@@ -33,6 +33,8 @@ pub(super) enum Step {
     SendEntries(u64),
     /// Store these released entries, which you lack.
     Backfill(Vec<Entry>),
+    /// Send your record, as it is on your disk.
+    SendRecord,
 }
 
 /// From a notary to the ledger. All that it reports is durable.
@@ -45,6 +47,7 @@ pub struct NotaryAnswer {
     pub(super) missing: u64,
     pub(super) proposal: Option<Proposal>,
     pub(super) entries: Vec<Entry>,
+    pub(super) record: Option<Vec<u8>>,
 }
 
 /// What a notary has been told, and what it has promised and accepted for the number after that tip.

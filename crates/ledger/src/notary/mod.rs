@@ -1,7 +1,7 @@
 //! Notaries: the witnesses that store each entry before the ledger commits or releases it.
 //!
 //! For each checkpoint number, the ledger and its notaries run single-decree Paxos. The ledger is the proposer, and the
-//! notaries are the acceptors. `docs/notaries.md` has the steps, and `testing/models/notaries.py` searches them
+//! notaries are the acceptors. `docs/notaries.md` has the steps, and `bench/notaries_model.py` searches them
 //! exhaustively. Three things differ from the textbook:
 //!
 //! - A ballot contains the hash of its checkpoint. So no ledger can propose two values under one ballot, even if it has
@@ -13,7 +13,8 @@
 //! |---|---|
 //! | `roster` | the agency's list of notaries |
 //! | `message` | what the ledger and a notary say to each other |
-//! | `acceptor`, `history` | a notary's logic, and reading a stopped one |
+//! | `acceptor` | a notary's logic |
+//! | `history`, `survey` | reading notaries, when the agency names a new ledger key |
 //! | `proposer`, `contact` | the ledger's logic, and its exchange with one notary |
 //! | `store`, `net` | the only IO: a notary's disk, and the links |
 
@@ -25,14 +26,16 @@ pub(crate) mod net;
 mod proposer;
 mod roster;
 mod store;
+mod survey;
 
 pub use acceptor::{Notary, NotaryError, NotaryStore};
 pub use history::NotaryHistory;
 pub use message::{NotaryAnswer, NotaryRequest};
 pub(crate) use proposer::LedgerView;
 pub use proposer::Proposer;
-pub use roster::{Member, Roster, RosterError};
+pub use roster::{Member, Roster, RosterError, Rosters};
 pub use store::SqliteStore;
+pub use survey::{AnyNotary, Survey, SurveyError};
 
 /// Past entries cross a link in batches of about so many blocks, or half a megabyte. A vote may wait behind one batch.
 pub(crate) const BATCH_BLOCKS: usize = 2000;

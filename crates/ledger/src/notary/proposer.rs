@@ -11,7 +11,7 @@ use kestrel_node::NotaryReport;
 
 use super::contact::{AWAY_AFTER, Contact, Heard, Need, Sent};
 use super::message::{Accept, Ballot, Configuration, NotaryState, Outgoing, Prepare, Progress, Signed, Step};
-use super::{Member, NotaryAnswer, NotaryRequest, Roster};
+use super::{Member, NotaryAnswer, NotaryRequest, Roster, Rosters};
 use crate::entry::Proposal;
 use crate::{Entry, Tip};
 
@@ -27,6 +27,8 @@ pub struct Proposer {
     now: Duration,
     /// The latest roster that the operator has supplied. The notaries say which is in force.
     appointed: Roster,
+    /// Those that the agency appointed before it.
+    earlier: Vec<Roster>,
     progress: Option<Signed<Progress>>,
     ledger: Option<LedgerView>,
     contacts: BTreeMap<Member, Contact>,
@@ -75,8 +77,8 @@ impl Proposer {
     }
 
     /// Takes a roster that the agency has signed. A later one than is in force takes over once its new members answer.
-    pub fn appoint(&mut self, roster: Roster) {
-        self.appointed = roster;
+    pub fn appoint(&mut self, rosters: Rosters) {
+        (self.appointed, self.earlier) = (rosters.latest, rosters.earlier);
         self.review_contacts();
     }
 
@@ -115,7 +117,7 @@ impl Proposer {
     pub fn hear(&mut self, member: &Member, answer: NotaryAnswer, now: Duration) {
         self.now = self.now.max(now);
         let Some(request) = self.contacts.get(member).and_then(Contact::open_request) else { return };
-        let NotaryAnswer { state, last_gap, missing, proposal, entries } = answer;
+        let NotaryAnswer { state, last_gap, missing, proposal, entries, .. } = answer;
         let recovered = proposal.and_then(|proposal| self.complete(proposal, state.vote()?));
         let withholds_proposal = request.need == Need::Proposal && state.vote().is_some() && recovered.is_none();
         if withholds_proposal || !state.is_authentic(&self.network) {
@@ -132,6 +134,7 @@ impl Proposer {
         contact.note_answer(Heard { state, last_gap, missing, questions: request.questions });
         if let Need::Entries(first) = request.need {
             contact.lacks_entry = if entries.is_empty() { Some(first) } else { None };
+            self.pass_on(&entries);
             self.take_released(entries);
         }
         if let Some(progress) = progress {
@@ -150,15 +153,16 @@ impl Proposer {
 
 /// For the settlement.
 impl Proposer {
-    pub(crate) fn new(network: Network, key: SecretKey, roster: Roster, interval: Duration, now: Duration) -> Self {
+    pub(crate) fn new(network: Network, key: SecretKey, rosters: Rosters, interval: Duration, now: Duration) -> Self {
         Self {
             network,
             key,
             interval,
             started: now,
             now,
-            contacts: roster.members().map(|member| (member.clone(), Contact::default())).collect(),
-            appointed: roster,
+            contacts: rosters.all().flat_map(Roster::members).map(|it| (it.clone(), Contact::default())).collect(),
+            appointed: rosters.latest,
+            earlier: rosters.earlier,
             progress: None,
             ledger: None,
             attempt: Attempt::Idle,
@@ -230,6 +234,10 @@ impl Proposer {
         std::mem::take(&mut self.chosen)
     }
 
+    pub(crate) fn has_chosen(&self) -> bool {
+        !self.chosen.is_empty()
+    }
+
     pub(crate) fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)
     }
@@ -276,9 +284,16 @@ impl Proposer {
         if configuration.outgoing.is_none() { Some(configuration.roster.serial()) } else { None }
     }
 
+    /// Whether a later roster than the operator's is in force, so that the operator's changes nothing.
+    pub(crate) fn has_outdated_file(&self) -> bool {
+        self.established_roster().is_some_and(|serial| serial > self.appointed.serial())
+    }
+
     /// The notaries that are away or hold a later number than `tip`, unless enough others have answered.
     pub(crate) fn awaited(&self, tip: u64) -> BTreeSet<&Member> {
-        let Some(configuration) = self.configuration() else { return self.appointed.members().collect() };
+        let Some(configuration) = self.configuration() else {
+            return self.appointed.members().chain(self.unheard_predecessors()).collect();
+        };
         let highest =
             |member: &&Member| self.contacts[*member].present_state(self.now).map(NotaryState::highest_number);
         configuration.rosters().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest)).collect()
@@ -306,7 +321,7 @@ impl Proposer {
     /// Each notary's health. While the ledger listens, `listening_at` is its tip.
     pub(crate) fn report(&self, listening_at: Option<u64>) -> Vec<NotaryReport> {
         let awaited = listening_at.map(|tip| self.awaited(tip)).unwrap_or_default();
-        let rosters = self.configuration().map_or(vec![&self.appointed], Configuration::rosters);
+        let rosters = self.possible_rosters();
         let report = |(member, contact): (&Member, &Contact)| NotaryReport {
             address: member.address,
             host: member.host.clone(),
@@ -379,6 +394,18 @@ impl Proposer {
         proposal.complete(&self.network, self.key.sign(Domain::Checkpoint, &vote.hash))
     }
 
+    /// Gives one notary's entry to those that lack it, if the database's copy is damaged.
+    fn pass_on(&mut self, entries: &[Entry]) {
+        let Some(entry) = entries.first() else { return };
+        for contact in self.contacts.values_mut() {
+            if contact.unsupplied_entry(self.now) == Some(entry.checkpoint().number)
+                && entry.is_authentic(&self.network)
+            {
+                contact.set_backfill(vec![entry.clone()], self.now);
+            }
+        }
+    }
+
     /// A checkpoint's signature leaves the ledger only once it is chosen, so an authentic entry needs no quorum.
     fn take_released(&mut self, entries: Vec<Entry>) {
         let (Some(ledger), Some(first)) = (self.ledger, entries.first()) else { return };
@@ -398,6 +425,29 @@ impl Proposer {
 impl Proposer {
     fn configuration(&self) -> Option<&Configuration> {
         Some(&self.progress.as_ref()?.configuration)
+    }
+
+    /// The rosters that are in force, or until a notary has said which, all that may be.
+    fn possible_rosters(&self) -> Vec<&Roster> {
+        match self.configuration() {
+            Some(configuration) => configuration.rosters(),
+            None => self.predecessors().chain([&self.appointed]).collect(),
+        }
+    }
+
+    /// The earlier rosters, except those that the database knows to have been replaced.
+    fn predecessors(&self) -> impl Iterator<Item = &Roster> {
+        let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster);
+        self.earlier.iter().filter(move |roster| Some(roster.serial()) >= recorded)
+    }
+
+    /// The absent members of each of those of which no quorum has answered. A key may have moved to another host.
+    fn unheard_predecessors(&self) -> Vec<&Member> {
+        let present = self.contacts.iter().filter(|(_, contact)| contact.present_state(self.now).is_some());
+        let present = BTreeSet::from_iter(present.map(|(member, _)| member.address));
+        let is_present = |member: &&Member| present.contains(&member.address);
+        let unheard = self.predecessors().filter(|roster| !roster.witnesses().have_stored(is_present));
+        unheard.flat_map(Roster::members).filter(|member| !is_present(member)).collect()
     }
 
     /// Keeps the later of two configurations, and the latest of the tips.
@@ -445,8 +495,9 @@ impl Proposer {
         };
         let can_take_over = self.appointed.witnesses().have_stored(is_present);
         let Some(current) = self.configuration() else {
-            // If the database knows of another roster, these notaries may simply never have been told of it.
-            let is_first = ledger.recorded_roster.is_none_or(|serial| serial == self.appointed.serial());
+            // Notaries that know nothing prove that nothing was released only if no other roster can be in force.
+            let is_named = |serial| self.possible_rosters().iter().any(|roster| roster.serial() == serial);
+            let is_first = ledger.recorded_roster.is_none_or(is_named) && self.unheard_predecessors().is_empty();
             let first = Configuration { epoch: 1, roster: self.appointed.clone(), outgoing: Some(Outgoing::Gateways) };
             return if is_first && can_take_over { Some(first) } else { None };
         };
@@ -461,7 +512,9 @@ impl Proposer {
         // A mistyped host must not replace a notary that works.
         let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
         let is_due = self.appointed.serial() > current.roster.serial() && newcomers.all(|member| is_present(&member));
-        if !is_due || !can_take_over {
+        // An earlier run may have begun another change, and two would split the notaries between them.
+        let is_current = self.has_quorum(|_| true);
+        if !is_due || !can_take_over || !is_current {
             return None;
         }
         let outgoing = Some(Outgoing::Notaries(current.roster.clone()));
@@ -469,7 +522,7 @@ impl Proposer {
     }
 
     fn review_contacts(&mut self) {
-        let mut rosters = self.configuration().map(Configuration::rosters).unwrap_or_default();
+        let mut rosters = self.possible_rosters();
         if rosters.iter().all(|roster| roster.serial() < self.appointed.serial()) {
             rosters.push(&self.appointed);
         }
@@ -494,7 +547,10 @@ impl Proposer {
             (Attempt::Recovering(vote), _) if state.vote().is_some_and(|own| own.hash == vote.hash) => Need::Proposal,
             (_, Some(ledger)) if ledger.is_behind && self.chosen.is_empty() => Need::Entries(ledger.tip.number + 1),
             _ if contact.has_backfill() => Need::Backfill,
-            _ => Need::Report,
+            _ => {
+                let mut unsupplied = self.contacts.values().filter_map(|other| other.unsupplied_entry(self.now));
+                unsupplied.find(|number| contact.lacks_entry != Some(*number)).map_or(Need::Report, Need::Entries)
+            }
         }
     }
 

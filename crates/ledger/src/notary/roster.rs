@@ -37,8 +37,25 @@ impl Statement for Appointment {
     const KIND: &str = "roster";
 }
 
+/// What a roster's file holds. A ledger that has lost its database cannot know whether the latest roster ever took over.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Rosters {
+    /// The roster that the agency wants.
+    pub latest: Roster,
+    /// Those that it replaces, oldest first.
+    pub earlier: Vec<Roster>,
+}
+
 #[derive(Serialize, Deserialize)]
-struct RosterFile {
+struct FileText {
+    #[serde(flatten)]
+    latest: RosterText,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<RosterText>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RosterText {
     serial: u64,
     notaries: Vec<String>,
     #[serde(with = "hex")]
@@ -80,22 +97,6 @@ impl Roster {
         Ok(Self(Signed::new(network, agency, Appointment { serial, members: members.iter().cloned().collect() })))
     }
 
-    /// Reads the text of a roster's file, and checks the agency's signature.
-    pub fn from_json(network: &Network, json: &[u8]) -> Result<Self, RosterError> {
-        let RosterFile { serial, notaries, signature } =
-            serde_json::from_slice(json).map_err(RosterError::Malformed)?;
-        let members = notaries.iter().map(|text| text.parse()).collect::<Result<_, _>>()?;
-        let roster = Self(Signed { statement: Appointment { serial, members }, signature: Signature(signature) });
-        if roster.is_authentic(network) { Ok(roster) } else { Err(RosterError::NotSigned) }
-    }
-
-    /// The text of its file.
-    pub fn to_json(&self) -> String {
-        let notaries = self.members().map(Member::to_string).collect();
-        let file = RosterFile { serial: self.serial(), notaries, signature: self.0.signature.0 };
-        serde_json::to_string_pretty(&file).expect("plain data always serialises") + "\n"
-    }
-
     /// Its serial number.
     pub fn serial(&self) -> u64 {
         self.0.serial
@@ -121,6 +122,41 @@ impl Roster {
 
     pub(super) fn is_authentic(&self, network: &Network) -> bool {
         self.0.is_signed_by(network, network.agency())
+    }
+}
+
+impl Rosters {
+    /// Reads the text of a roster's file, and checks the agency's signatures.
+    pub fn from_json(network: &Network, json: &[u8]) -> Result<Self, RosterError> {
+        let read = |RosterText { serial, notaries, signature }| {
+            let members = notaries.iter().map(|text| text.parse()).collect::<Result<_, _>>()?;
+            let roster = Roster(Signed { statement: Appointment { serial, members }, signature: Signature(signature) });
+            if roster.is_authentic(network) { Ok(roster) } else { Err(RosterError::NotSigned) }
+        };
+        let FileText { latest, earlier } = serde_json::from_slice(json).map_err(RosterError::Malformed)?;
+        Ok(Self { latest: read(latest)?, earlier: earlier.into_iter().map(read).collect::<Result<_, _>>()? })
+    }
+
+    /// The text of their file.
+    pub fn to_json(&self) -> String {
+        let text = |roster: &Roster| RosterText {
+            serial: roster.serial(),
+            notaries: roster.members().map(Member::to_string).collect(),
+            signature: roster.0.signature.0,
+        };
+        let file = FileText { latest: text(&self.latest), earlier: self.earlier.iter().map(text).collect() };
+        serde_json::to_string_pretty(&file).expect("plain data always serialises") + "\n"
+    }
+
+    /// All of them, oldest first.
+    pub fn all(&self) -> impl Iterator<Item = &Roster> {
+        self.earlier.iter().chain([&self.latest])
+    }
+}
+
+impl From<Roster> for Rosters {
+    fn from(latest: Roster) -> Self {
+        Self { latest, earlier: Vec::new() }
     }
 }
 

@@ -6,6 +6,7 @@ use kestrel_lattice::Address;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::NotaryStore;
+use super::acceptor::LAST_RECORD;
 use crate::DatabaseError;
 use crate::database::{FORMAT, sync_write_ahead_log};
 
@@ -37,6 +38,34 @@ impl SqliteStore {
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
         sync_write_ahead_log(&connection)?;
         Ok(Self(connection))
+    }
+
+    /// What the notary in a folder knew of each earlier ledger key when it heard of the next.
+    pub(super) fn of_replaced_keys(folder: &Path) -> Result<Vec<ReplacedKey>, DatabaseError> {
+        let Self(connection) = Self::open(folder)?;
+        let mut select = connection.prepare("SELECT entry FROM entries WHERE number = ?")?;
+        let records = select.query_map([LAST_RECORD as i64], |row| row.get(0))?;
+        records.map(|record| Ok(ReplacedKey { record: record?, store: Self::open(folder)? })).collect()
+    }
+}
+
+/// A store as it was under an earlier ledger key. It can only be read.
+pub(super) struct ReplacedKey {
+    record: Vec<u8>,
+    store: SqliteStore,
+}
+
+impl NotaryStore for ReplacedKey {
+    fn record(&mut self) -> Result<Option<Vec<u8>>, DatabaseError> {
+        Ok(Some(self.record.clone()))
+    }
+
+    fn save(&mut self, _: &[u8], _: Address, _: &[(u64, Vec<u8>)]) -> Result<(), DatabaseError> {
+        Err(super::history::read_only())
+    }
+
+    fn entry(&mut self, ledger: Address, number: u64) -> Result<Vec<u8>, DatabaseError> {
+        self.store.entry(ledger, number)
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::*;
+use kestrel_ledger::testing::Notaries;
 use kestrel_ledger::*;
 use kestrel_node::GatewayAnswer;
 use rand::seq::IndexedRandom;
@@ -83,10 +84,11 @@ impl Economy {
     }
 }
 
-/// One ledger process, apart from its database.
+/// One ledger process, apart from its database. Its notaries are its own and start empty, so they hide no fault of that.
 pub struct Process {
     pub lattice: Lattice<MemoryStore>,
     pub settlement: Settlement,
+    pub notaries: Notaries,
     pub now: Duration,
     pub is_admitting: bool,
 }
@@ -95,15 +97,22 @@ impl Process {
     pub fn new(fixture: &Fixture) -> Self {
         Self {
             lattice: Lattice::new(fixture.network.clone(), MemoryStore::default()),
-            settlement: Settlement::new(fixture.ledger.clone(), SETTINGS, Duration::ZERO),
+            settlement: kestrel_ledger::testing::settlement(fixture, SETTINGS, Duration::ZERO),
+            notaries: Notaries::new(fixture),
             now: Duration::ZERO,
             is_admitting: false,
         }
     }
 
+    /// Starts its settlement anew, and empties its notaries. Its lattice stays.
+    pub fn restart(&mut self, fixture: &Fixture, settings: Settings) {
+        self.settlement = kestrel_ledger::testing::settlement(fixture, settings, self.now);
+        self.notaries = Notaries::new(fixture);
+    }
+
     pub fn prepare(&mut self) -> Option<Request> {
         self.now += SETTINGS.interval;
-        self.settlement.prepare(&self.lattice, self.now, self.is_admitting)
+        self.notaries.prepare(&mut self.settlement, &self.lattice, self.now, self.is_admitting)
     }
 
     pub fn step(&mut self, database: &mut dyn Database) -> Result<(), DatabaseError> {

@@ -1,34 +1,14 @@
 //! A ledger and four notaries in memory. What one of those hears and says is changed on the way.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use kestrel_lattice::Address;
-use kestrel_ledger::{DatabaseError, Member, Notary, NotaryStore, Roster, Settings, Settlement, Sqlite};
+use kestrel_ledger::testing::MemoryDisk;
+use kestrel_ledger::{Member, Notary, Roster, Settings, Settlement, Sqlite};
 
 use super::peer::mutated;
 use crate::input::Input;
 use crate::world::WORLD;
-
-/// A notary's entries by number, and its record as number 0.
-#[derive(Default)]
-struct Rows(BTreeMap<u64, Vec<u8>>);
-
-impl NotaryStore for Rows {
-    fn record(&mut self) -> Result<Option<Vec<u8>>, DatabaseError> {
-        Ok(self.0.get(&0).cloned())
-    }
-
-    fn save(&mut self, record: &[u8], _: Address, entries: &[(u64, Vec<u8>)]) -> Result<(), DatabaseError> {
-        self.0.extend(entries.iter().cloned().chain([(0, record.to_vec())]));
-        Ok(())
-    }
-
-    fn entry(&mut self, _: Address, number: u64) -> Result<Vec<u8>, DatabaseError> {
-        Ok(self.0[&number].clone())
-    }
-}
 
 pub fn roster() -> Roster {
     let members =
@@ -41,10 +21,10 @@ pub fn one_strays(bytes: &[u8]) {
     let (mut input, network, key) = (Input(bytes), &WORLD.fixture.network, &WORLD.fixture.ledger);
     let (roster, settings) = (roster(), Settings { most: 8, ..Settings::DEFAULT });
     let members = Vec::from_iter(roster.members().cloned());
-    let mut notaries = [(); 4].map(|()| Notary::open(network, Rows::default()).unwrap());
+    let mut notaries = [(); 4].map(|()| Notary::open(network, MemoryDisk::default()).unwrap());
     let mut database = Sqlite::create(Path::new(":memory:"), network).unwrap();
     let mut lattice = WORLD.lattice(WORLD.shared - 1);
-    let mut settlement = Settlement::new(key.clone(), settings, Duration::ZERO).with_notaries(network, roster);
+    let mut settlement = Settlement::new(network, key.clone(), roster.into(), settings, Duration::ZERO);
 
     for now in (0..600).map(Duration::from_secs) {
         if let Some(request) = settlement.prepare(&lattice, now, false) {
@@ -54,7 +34,7 @@ pub fn one_strays(bytes: &[u8]) {
         if lattice.refs(0..lattice.len()).all(|at| lattice.is_anchored(at)) {
             return;
         }
-        let proposer = settlement.notaries().unwrap();
+        let proposer = settlement.notaries();
         for member in &members {
             if !proposer.is_linked(member) {
                 proposer.link_up(member);

@@ -4,7 +4,7 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use kestrel_agency::grants::ConfirmedLines;
-use kestrel_ledger::{Member, Roster};
+use kestrel_ledger::{Member, Rosters};
 use kestrel_phone::enrolment::EnrolmentText;
 use kestrel_phone::{Applicant, Request, RequestName, Words};
 
@@ -18,7 +18,7 @@ pub fn text(bytes: &[u8]) {
     parse::<RequestName>(&text);
     parse::<EnrolmentText>(&text);
     _ = (text.parse::<Member>(), text.parse::<ConfirmedLines>(), Words::try_from(text.to_string()));
-    _ = Roster::from_json(network, bytes);
+    _ = Rosters::from_json(network, bytes);
 
     // An enrolment's text has a checksum, so this changes what is under that.
     let checked = hex::encode([bytes, &blake3::hash(bytes).as_bytes()[..4]].concat());
@@ -42,7 +42,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         EnrolmentText::Voucher(enrolment.clone().into()).to_string(),
         format!("{to}@localhost:1"),
         "2,5-9".to_owned(),
-        super::notaries::roster().to_json(),
+        Rosters::from(super::notaries::roster()).to_json(),
     ];
     let fields = [postcard::to_stdvec(&enrolment).unwrap(), postcard::to_stdvec(&enrolment.key).unwrap(), pass];
     texts.into_iter().map(String::into_bytes).chain(fields).collect()

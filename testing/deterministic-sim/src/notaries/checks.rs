@@ -89,14 +89,18 @@ impl World {
             let released = world.oracle.committed.len();
             world.is_all_final()
                 && (0..world.machines.len()).all(|machine| world.has_only_whole_notaries(machine))
-                && world.roster.members().all(|member| world.notaries[index_of(member)].disk.entries() == released)
+                && world
+                    .roster
+                    .latest
+                    .members()
+                    .all(|member| world.notaries[index_of(member)].disk.entries() == released)
         };
         self.expect("all is final and on every notary", self.now + RECOVERY, has_recovered, Self::expect_restart)
     }
 
     fn expect_restart(&mut self) -> Checked {
         trace!(self, "THE LEDGERS RESTART, WITH ONE NOTARY DEAD");
-        let (dead, appointed) = (self.appointed_notary(), Vec::from_iter(self.roster.members().map(index_of)));
+        let (dead, appointed) = (self.appointed_notary(), Vec::from_iter(self.roster.latest.members().map(index_of)));
         for notary in (0..NOTARIES).filter(|notary| *notary == dead || !appointed.contains(notary)) {
             self.notaries[notary].process = None;
         }
@@ -153,7 +157,7 @@ impl World {
     pub(super) fn has_only_whole_notaries(&self, machine: usize) -> bool {
         let Some(process) = &self.machines[machine].process else { return false };
         let notaries = process.settlement.report().notaries;
-        notaries.iter().map(|notary| notary.address).eq(self.roster.members().map(|member| member.address))
+        notaries.iter().map(|notary| notary.address).eq(self.roster.latest.members().map(|member| member.address))
             && notaries.iter().all(|notary| notary.is_in_force && notary.missing_entries == Some(0))
     }
 }

@@ -10,7 +10,8 @@ use kestrel_ledger::{Database, DatabaseError, Entry, NotaryStore, NoteChanges, N
 #[derive(Clone)]
 pub struct MemoryDatabase {
     network: Network,
-    is_shared: bool,
+    /// Whether both ledgers use it.
+    pub is_shared: bool,
     pub entries: Vec<Rc<Entry>>,
     notes: Notes,
     /// The next append fails. If true, it takes effect all the same.
@@ -54,10 +55,6 @@ impl Database for MemoryDatabase {
 
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
         Ok(self.notes.clone())
-    }
-
-    fn is_shared(&self) -> bool {
-        self.is_shared
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {

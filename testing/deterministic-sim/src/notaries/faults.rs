@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::{Database, Notary, Roster};
+use kestrel_ledger::{Notary, Roster};
 
 use super::disks::{MemoryDatabase, NotaryDisk};
 use super::{NOTARIES, World, index_of, member};
@@ -99,7 +99,7 @@ impl World {
     }
 
     fn lose_database(&mut self, machine: usize) {
-        let is_shared = self.databases[self.machines[machine].database].is_shared();
+        let is_shared = self.databases[self.machines[machine].database].is_shared;
         self.replace_database(machine, MemoryDatabase::new(&self.fixture.network, is_shared));
         self.strike_notary_as_well("a lost database");
     }
@@ -114,7 +114,7 @@ impl World {
     fn resume_memory_image(&mut self, machine: usize) {
         let Some(image) = self.recent(self.images.len()) else { return };
         let image = self.images[image].clone();
-        if !image.database.is_shared() {
+        if !image.database.is_shared {
             self.databases[self.machines[machine].database] = image.database.clone();
         }
         self.machines[machine].roster_file = image.roster_file.clone();
@@ -159,7 +159,7 @@ impl World {
     }
 
     pub(super) fn appointed_notary(&mut self) -> usize {
-        let members = Vec::from_iter(self.roster.members().map(index_of));
+        let members = Vec::from_iter(self.roster.latest.members().map(index_of));
         members[self.random.below(members.len())]
     }
 
@@ -182,7 +182,8 @@ impl World {
     /// Each ledger has a notary to itself, and its own copy of the forgetful one. So all rests on the fourth, which the
     /// agency may replace just then.
     fn split_brain(&mut self, machine: usize) {
-        let sound = Vec::from_iter(self.roster.members().map(index_of).filter(|notary| *notary != self.forgetful));
+        let sound =
+            Vec::from_iter(self.roster.latest.members().map(index_of).filter(|notary| *notary != self.forgetful));
         let ([first, second, shared], [_, _]) = (&sound[..], &self.machines[..]) else { return };
         let until = self.now + self.random.millis(2000..=20_000);
         self.machines[0].cut_off_until[*first] = until;
@@ -202,14 +203,16 @@ impl World {
 
     /// As the guide says, the agency waits with a second replacement until the first newcomer has every entry.
     fn replace_notary(&mut self, machine: usize, leaver: usize) {
-        let newcomer = 3 + self.roster.serial() as usize;
+        let newcomer = 3 + self.roster.latest.serial() as usize;
         if newcomer == NOTARIES || newcomer > 4 && !self.has_only_whole_notaries(machine) {
             return;
         }
-        let stayers = self.roster.members().filter(|member| index_of(member) != leaver).cloned();
+        let stayers = self.roster.latest.members().filter(|member| index_of(member) != leaver).cloned();
         let members = Vec::from_iter(stayers.chain([member(newcomer)]));
-        self.roster = Roster::sign(&self.fixture.network, &self.agency, self.roster.serial() + 1, &members)
-            .expect("four notaries make a roster");
+        self.roster.earlier.push(self.roster.latest.clone());
+        self.roster.latest =
+            Roster::sign(&self.fixture.network, &self.agency, self.roster.latest.serial() + 1, &members)
+                .expect("four notaries make a roster");
         self.note(if newcomer == 4 { "a notary is replaced" } else { "a second notary is replaced" });
         self.give_roster(machine);
     }

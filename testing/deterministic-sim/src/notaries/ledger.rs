@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Checkpoint, Lattice, MemoryStore, Signature, Signed, StoredProof};
 use kestrel_ledger::{
-    DatabaseError, Member, NotaryAnswer, NotaryRequest, Proposer, Request, Response, Roster, Settlement,
+    DatabaseError, Member, NotaryAnswer, NotaryRequest, Proposer, Request, Response, Rosters, Settlement,
 };
 
 use super::disks::MemoryDatabase;
@@ -18,7 +18,7 @@ const TICK: Duration = Duration::from_millis(100);
 
 pub struct Machine {
     pub database: usize,
-    pub roster_file: Roster,
+    pub roster_file: Rosters,
     pub process: Option<Process>,
     /// By notary.
     pub cut_off_until: [Duration; NOTARIES],
@@ -33,7 +33,7 @@ pub struct Process {
     pub since: Duration,
     /// What its clock read then.
     clock_then: Duration,
-    first_roster: Roster,
+    first_roster: Rosters,
     inputs: Vec<(Duration, Input)>,
     /// For each question that it has been asked, how many checkpoints had been committed by then.
     pub questions: Vec<usize>,
@@ -48,8 +48,8 @@ pub struct Process {
 #[derive(Clone)]
 pub struct Image {
     pub database: MemoryDatabase,
-    pub roster_file: Roster,
-    first_roster: Roster,
+    pub roster_file: Rosters,
+    first_roster: Rosters,
     inputs: Vec<(Duration, Input)>,
 }
 
@@ -57,7 +57,7 @@ pub struct Image {
 enum Input {
     Block { gateway: usize },
     Checkpoint(Box<Checkpoint>),
-    Roster(Roster),
+    Roster(Rosters),
     LinkUp(Member),
     LinkDown(Member),
     Answer(Member, Box<NotaryAnswer>),
@@ -75,14 +75,14 @@ enum Output {
 }
 
 impl Machine {
-    pub fn new(database: usize, roster_file: Roster) -> Self {
+    pub fn new(database: usize, roster_file: Rosters) -> Self {
         Self { database, roster_file, process: None, cut_off_until: Default::default() }
     }
 }
 
 impl Process {
     fn proposer(&mut self) -> &mut Proposer {
-        self.settlement.notaries().expect("every ledger here has notaries")
+        self.settlement.notaries()
     }
 
     fn apply(&mut self, mesh: &Mesh, clock: Duration, input: Input) -> Output {
@@ -160,12 +160,18 @@ impl World {
         });
     }
 
-    fn launch(&mut self, machine: usize, first_roster: Roster, inputs: Vec<(Duration, Input)>) {
-        let settlement = Settlement::new(self.fixture.ledger.clone(), self.settings, Duration::ZERO);
+    fn launch(&mut self, machine: usize, first_roster: Rosters, inputs: Vec<(Duration, Input)>) {
+        let settlement = Settlement::new(
+            &self.fixture.network,
+            self.fixture.ledger.clone(),
+            first_roster.clone(),
+            self.settings,
+            Duration::ZERO,
+        );
         let mut process = Process {
             number: self.serial(),
             lattice: Lattice::new(self.fixture.network.clone(), MemoryStore::default()),
-            settlement: settlement.with_notaries(&self.fixture.network, first_roster.clone()),
+            settlement,
             paused_until: self.now,
             since: self.now,
             clock_then: inputs.last().map_or(Duration::ZERO, |(clock, _)| *clock),

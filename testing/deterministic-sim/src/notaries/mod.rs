@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Address, SecretKey};
-use kestrel_ledger::{Member, Notary, Roster, Settings};
+use kestrel_ledger::{Member, Notary, Roster, Rosters, Settings};
 use rayon::prelude::*;
 
 use self::checks::Oracle;
@@ -86,7 +86,7 @@ struct World {
     /// The one notary that may lose its disk.
     forgetful: usize,
     /// The agency's latest roster.
-    roster: Roster,
+    roster: Rosters,
     mesh: Mesh,
     oracle: Oracle,
     seen: BTreeSet<String>,
@@ -118,6 +118,7 @@ impl World {
         let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
         let (agency, members) = (fixture.key(0), Vec::from_iter((0..4).map(member)));
         let roster = Roster::sign(&fixture.network, &agency, 1, &members).expect("four notaries make a roster");
+        let roster = Rosters::from(roster);
         let machines = 1 + usize::from(random.percent(75));
         let is_shared = machines > 1 && random.percent(25);
         let is_peak = random.percent(2);

@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::{Garbled, Reassembly, send};
 use crate::driver::Shared;
-use crate::{Member, Proposer, Roster};
+use crate::{Member, Proposer, Rosters};
 
 const READ_ROSTER_EVERY: Duration = Duration::from_secs(1);
 
@@ -23,7 +23,8 @@ const READ_ROSTER_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct RosterFile {
     path: PathBuf,
-    pub(crate) roster: Roster,
+    /// What it held when it was last read.
+    pub rosters: Rosters,
     /// Why the file could not be read last time, so that this is logged once.
     complaint: Option<String>,
 }
@@ -32,16 +33,16 @@ impl RosterFile {
     /// Reads the file, and checks the agency's signature.
     pub fn read(path: &Path, network: &Network) -> Result<Self, String> {
         let json = std::fs::read(path).map_err(|error| format!("{}: {error}", path.display()))?;
-        let roster = Roster::from_json(network, &json).map_err(|error| format!("{}: {error}", path.display()))?;
-        Ok(Self { path: path.into(), roster, complaint: None })
+        let rosters = Rosters::from_json(network, &json).map_err(|error| format!("{}: {error}", path.display()))?;
+        Ok(Self { path: path.into(), rosters, complaint: None })
     }
 
     /// The roster in the file, if it has changed.
-    fn reread(&mut self, network: &Network) -> Option<Roster> {
+    fn reread(&mut self, network: &Network) -> Option<Rosters> {
         match Self::read(&self.path, network) {
             Ok(file) => {
                 let before = std::mem::replace(self, file);
-                if before.roster == self.roster { None } else { Some(self.roster.clone()) }
+                if before.rosters == self.rosters { None } else { Some(self.rosters.clone()) }
             }
             Err(complaint) => {
                 if self.complaint.as_ref() != Some(&complaint) {
@@ -98,9 +99,9 @@ impl Client {
                 }
                 () = self.wake.notified() => self.send_requests(&dials),
                 _ = roster_timer.tick() => {
-                    if let Some(roster) = self.roster_file.reread(&self.network) {
-                        tracing::info!(serial = roster.serial(), "the roster's file has changed");
-                        self.with_proposer(|proposer| proposer.appoint(roster));
+                    if let Some(rosters) = self.roster_file.reread(&self.network) {
+                        tracing::info!(serial = rosters.latest.serial(), "the roster's file has changed");
+                        self.with_proposer(|proposer| proposer.appoint(rosters));
                     }
                     self.review_dials(&mut dials, &forward);
                 }
@@ -109,7 +110,7 @@ impl Client {
     }
 
     fn with_proposer<T>(&self, work: impl FnOnce(&mut Proposer) -> T) -> T {
-        work(self.settlement.lock().notaries().expect("only a ledger with notaries runs this thread"))
+        work(self.settlement.lock().notaries())
     }
 
     fn hear(&self, dials: &mut Dials, member: &Member, event: Event<()>) {
@@ -167,12 +168,7 @@ impl Client {
     }
 
     fn dial(&self, member: &Member, forward: mpsc::Sender<(Member, Event<()>)>) -> Result<Dial, kestrel_link::Error> {
-        let gate = LedgerGate {
-            network: self.network.clone(),
-            identity: self.identity.clone(),
-            notary: member.clone(),
-            reset_salt: rand::random(),
-        };
+        let gate = CallerGate::new(&self.network, &self.identity, member);
         let (links, mut events) = Links::start((self.local_ip, 0).into(), gate)?;
         links.dial(member.host.clone());
         let member = member.clone();
@@ -186,14 +182,25 @@ impl Client {
 }
 
 /// Lets in only the one notary.
-struct LedgerGate {
+pub(super) struct CallerGate {
     network: Network,
     identity: Identity,
     notary: Member,
     reset_salt: [u8; 16],
 }
 
-impl Gate for LedgerGate {
+impl CallerGate {
+    pub fn new(network: &Network, identity: &Identity, notary: &Member) -> Self {
+        Self {
+            network: network.clone(),
+            identity: identity.clone(),
+            notary: notary.clone(),
+            reset_salt: rand::random(),
+        }
+    }
+}
+
+impl Gate for CallerGate {
     type Peer = ();
 
     fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {

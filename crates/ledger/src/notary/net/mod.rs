@@ -1,6 +1,7 @@
 //! Carries the notaries' protocol over the same encrypted links that nodes use. The ledger dials each notary.
 
 pub(crate) mod client;
+pub(super) mod remote;
 pub(crate) mod server;
 
 use std::time::Duration;

@@ -1,0 +1,152 @@
+//! What a ledger concludes from its notaries when its own database cannot be trusted.
+
+use std::time::Duration;
+
+use kestrel_ledger::testing::{Notaries, first_roster, roster};
+use kestrel_ledger::{Database, Roster, Rosters, Settlement, State};
+
+use crate::rig::{Economy, Place, Process, SETTINGS, in_memory};
+
+const FIRST: [u8; 4] = [0, 1, 2, 3];
+const FRESH: [u8; 4] = [4, 5, 6, 7];
+
+/// A ledger that has settled some blocks with the first four notaries.
+fn settled_ledger(database: &mut dyn Database) -> (Economy, Process) {
+    let mut economy = Economy::new(0);
+    economy.grow(8);
+    let mut process = Process::new(&economy.fixture);
+    economy.show(&mut process.lattice);
+    process.finish(database);
+    assert!(database.tip().unwrap().number > 2);
+    (economy, process)
+}
+
+fn empty_database() -> impl Database {
+    in_memory(&Economy::new(0).fixture.network)
+}
+
+/// A process with no log, that has these notaries and these rosters, and has been brought every block.
+fn start(economy: &Economy, notaries: Notaries, rosters: &[&Roster]) -> Process {
+    let (fixture, mut earlier) = (&economy.fixture, Vec::from_iter(rosters.iter().copied().cloned()));
+    let rosters = Rosters { latest: earlier.pop().unwrap(), earlier };
+    let settlement = Settlement::new(&fixture.network, fixture.ledger.clone(), rosters, SETTINGS, Duration::ZERO);
+    let mut process = Process { settlement, notaries, ..Process::new(fixture) };
+    economy.show(&mut process.lattice);
+    process
+}
+
+#[test]
+fn a_lost_database_and_a_roster_that_never_took_over_sign_no_number_again_whoever_answers() {
+    for fresh in [FRESH, [3, 4, 5, 6], [2, 3, 4, 5]] {
+        for in_reach in 0..16 {
+            let mut lost = empty_database();
+            let (economy, mut before) = settled_ledger(&mut lost);
+            let old_in_reach = Vec::from_iter(FIRST.into_iter().filter(|notary| in_reach & (1 << notary) != 0));
+            before.notaries.lose_disk(3);
+            before.notaries.reach_only(old_in_reach.iter().copied().chain(FRESH));
+            let rosters = [&first_roster(&economy.fixture), &roster(&economy.fixture, 2, fresh)];
+            let (mut process, mut database) = (start(&economy, before.notaries, &rosters), empty_database());
+            // With other blocks, a number that is signed again gets another checkpoint.
+            let mut other = Economy::new(1);
+            other.grow(8);
+            process.lattice = Process::new(&economy.fixture).lattice;
+            other.show(&mut process.lattice);
+            process.finish(&mut database);
+
+            let (tip, released) = (database.tip().unwrap().number, lost.tip().unwrap().number);
+            for number in 1..=tip.min(released) {
+                assert!(
+                    database.entry(number) == lost.entry(number),
+                    "{fresh:?} and {old_in_reach:?} sign {number} again"
+                );
+            }
+            assert!(old_in_reach.len() < 4 || tip >= released, "it must go on once all answer");
+        }
+    }
+}
+
+#[test]
+fn a_roster_begins_alone_once_a_quorum_of_each_earlier_one_has_said_that_it_knows_nothing() {
+    let economy = Economy::new(0);
+    let rosters = [&first_roster(&economy.fixture), &roster(&economy.fixture, 2, FRESH)];
+    let (mut process, mut database) = (start(&economy, Notaries::new(&economy.fixture), &rosters), empty_database());
+    for (in_reach, state) in [(2..8, State::Listening), (1..8, State::Signing)] {
+        process.notaries.reach_only(in_reach);
+        process.finish(&mut database);
+        assert_eq!(process.settlement.state(), state);
+    }
+}
+
+#[test]
+fn a_database_may_have_gone_back_in_time_until_a_quorum_has_been_heard() {
+    let (economy, before) = settled_ledger(&mut empty_database());
+    let (mut process, mut database) =
+        (start(&economy, before.notaries, &[&first_roster(&economy.fixture)]), empty_database());
+    for (in_reach, may_be_restored) in [(0..0, true), (0..2, true), (0..3, false), (0..0, false)] {
+        process.notaries.reach_only(in_reach.clone());
+        process.finish(&mut database);
+        assert_eq!(process.settlement.report().may_be_restored, may_be_restored, "with {in_reach:?}");
+    }
+}
+
+#[test]
+fn a_notary_is_refilled_from_the_others_past_an_entry_that_has_rotted_in_the_database() {
+    let place = Place::all(&Economy::new(0).fixture.network).swap_remove(0);
+    let mut database = place.connect();
+    let (_, mut process) = settled_ledger(&mut *database);
+    place
+        .execute("DROP TRIGGER checkpoints_never_change; UPDATE checkpoints SET entry = x'00' WHERE number = 2")
+        .unwrap();
+    process.notaries.lose_disk(0);
+    for _ in 0..20 {
+        process.step(&mut *database).unwrap();
+        // Notaries are refilled between intervals.
+        while let Some(request) =
+            process.notaries.prepare(&mut process.settlement, &process.lattice, process.now, false)
+        {
+            process.settlement.release(&mut process.lattice, request.run(&mut *database)).unwrap();
+        }
+    }
+    assert!(process.settlement.report().notaries.iter().all(|notary| notary.missing_entries == Some(0)));
+}
+
+/// Two ledgers are given different new rosters. The first reaches the old notaries 0 and 1,
+/// and the second 2 and 3. Returns whether the second can sign once all are in reach.
+fn signs_after_two_changes(have_heard_all: bool) -> bool {
+    let mut database = empty_database();
+    let (mut economy, before) = settled_ledger(&mut database);
+    let (old, mut notaries) = (first_roster(&economy.fixture), before.notaries);
+    let mut ledgers = [(); 2].map(|()| start(&economy, Notaries::new(&economy.fixture), &[&old]));
+    let mut run = |ledger: &mut Process, in_reach: &[u8]| {
+        notaries.reach_only(in_reach.iter().copied().chain(4..12));
+        std::mem::swap(&mut ledger.notaries, &mut notaries);
+        ledger.finish(&mut database);
+        std::mem::swap(&mut ledger.notaries, &mut notaries);
+    };
+    for (ledger, (serial, members)) in ledgers.iter_mut().zip([(2, FRESH), (3, [8, 9, 10, 11])]) {
+        if have_heard_all {
+            run(ledger, &FIRST);
+        }
+        let latest = roster(&economy.fixture, serial, members);
+        ledger.settlement.notaries().appoint(Rosters { latest, earlier: vec![old.clone()] });
+    }
+    let [first, second] = &mut ledgers;
+    run(first, &[0, 1]);
+    run(second, &[2, 3]);
+    let before = second.lattice.last_checkpoint();
+    economy.grow(8);
+    economy.show(&mut second.lattice);
+    run(second, &FIRST);
+    second.lattice.last_checkpoint() != before
+}
+
+#[test]
+fn a_ledger_that_has_heard_no_quorum_begins_no_change_of_the_roster() {
+    assert!(signs_after_two_changes(false));
+}
+
+#[test]
+#[should_panic(expected = "the notaries are split")]
+fn two_changes_of_the_roster_at_once_do_not_split_the_notaries() {
+    assert!(signs_after_two_changes(true), "the notaries are split");
+}
