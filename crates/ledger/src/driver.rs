@@ -3,11 +3,13 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use kestrel_lattice::BlockId;
 use kestrel_node::api::Site;
 use kestrel_node::{Handle, Node, Options, SettlementReport, Stopped};
 use tokio::sync::Notify;
 
 use crate::notary::net::client::Client;
+use crate::signatures::find_signature;
 use crate::{Database, Request, RosterFile, Settings, Settlement, State, check_log};
 
 /// A ledger that waits for a witness says so again after this long.
@@ -135,11 +137,11 @@ impl Driver {
     fn step(&mut self) -> Result<bool, Stopped> {
         let Some(request) = self.next_request()? else { return Ok(false) };
         let (response, shared) = (request.run(&mut *self.database), self.settlement.clone());
-        let (released, advanced) = self.handle.blocking_with(move |device| {
+        let (released, advanced, wanted) = self.handle.blocking_with(move |device| {
             let before = device.lattice().last_checkpoint().0;
             let released = device.admit(|lattice| shared.lock().release(lattice, response));
             device.set_settlement(shared.lock().report());
-            (released, device.lattice().last_checkpoint().0 > before)
+            (released, device.lattice().last_checkpoint().0 > before, device.take_wanted_signature())
         })?;
         self.wake_notaries.notify_one();
         // The notaries may have finished while this request was away.
@@ -151,7 +153,20 @@ impl Driver {
             tracing::error!("{news}");
         }
         self.complaint = complaint;
+        if let Some((id, number)) = wanted {
+            self.supply_signature(id, number)?;
+        }
         Ok(advanced)
+    }
+
+    /// A gateway brings settled blocks back without their signatures, and the log cannot add one later.
+    fn supply_signature(&mut self, id: BlockId, number: u64) -> Result<(), Stopped> {
+        let Some(proof) = find_signature(&mut *self.database, &id, number) else { return Ok(()) };
+        self.handle.blocking_with(move |device| {
+            if let Some(at) = device.lattice().find(&id) {
+                device.admit(|lattice| lattice.add_late_proof(at, Arc::unwrap_or_clone(proof)));
+            }
+        })
     }
 }
 

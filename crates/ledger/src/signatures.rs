@@ -13,6 +13,8 @@ use crate::{Database, DatabaseError, Entry};
 
 /// After each entry whose number is a multiple of this, aggregates are written afresh. Some heads are never anchored.
 const FORGET_EVERY: u64 = 256;
+/// Settlement waits while the ledger searches for one signature.
+const MOST_SEARCHED_BLOCKS: usize = 200_000;
 
 /// The proofs in the entries so far, by the blocks that they prove and that are not anchored yet.
 #[derive(Default)]
@@ -70,6 +72,22 @@ impl Signatures {
         }
         missing
     }
+}
+
+/// The proof that a database has of a block, which the checkpoint with this number has anchored.
+pub(crate) fn find_signature(database: &mut dyn Database, id: &BlockId, number: u64) -> Option<Arc<Proof>> {
+    let (first, mut blocks) = (number - (number - 1) % FORGET_EVERY, 0);
+    for number in (first..=number).rev() {
+        let entry = database.entry(number).ok()?;
+        if let Some((_, proof)) = entry.proofs(database.network()).into_iter().find(|(proved, _)| proved == id) {
+            return Some(proof);
+        }
+        blocks += entry.weight();
+        if blocks > MOST_SEARCHED_BLOCKS {
+            break;
+        }
+    }
+    None
 }
 
 /// The proofs that a database has of these blocks. An entry that cannot be read is passed over.

@@ -2,6 +2,7 @@
 //!
 //! A settled block travels without its signature. So a ledger that has had a checkpoint back from a gateway cannot show an
 //! owner on a new phone that her last block is hers. The gateway that first brought that block can, wherever she is now.
+//! So can the database, if the notaries have supplied that entry.
 
 use kestrel_lattice::BlockId;
 use kestrel_proof::{Builder, Evidence, FullProver};
@@ -21,6 +22,7 @@ impl<D: Disk> Device<D> {
             };
             if !lattice.has_proof(head) && requests.each.take(now, asker) && requests.all.take(now, ()) {
                 wanted.push(lattice.id(head));
+                requests.ask_database(lattice.id(head));
             }
         }
         let mut due = Vec::new();
@@ -30,6 +32,13 @@ impl<D: Disk> Device<D> {
             due.extend(wanted.iter().map(|id| (peer, GatewayMessage::WantSignature(*id))));
         }
         self.cx.send_all(due);
+    }
+
+    /// On a ledger, a block whose signature its owner wants and the log lacks, and the checkpoint that anchored it.
+    pub fn take_wanted_signature(&mut self) -> Option<(BlockId, u64)> {
+        let (requests, lattice) = self.full_mut()?.signature_requests()?;
+        let id = requests.for_database.pop_front()?;
+        Some((id, lattice.last_anchor(lattice.account(&id.account)?)?.first()?.number))
     }
 
     pub(crate) fn send_signature(&mut self, peer: Peer, id: BlockId) {

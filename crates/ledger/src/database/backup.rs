@@ -60,8 +60,10 @@ pub fn back_up_range(
 }
 
 /// The notes and the last number of a backup whose last entry is corrupt. It is an error if `database` does not continue what is left of it.
+/// One that does not open may have had any number.
 fn salvage(database: &mut dyn Database, dir: &Path) -> Result<(Notes, u64), DatabaseError> {
-    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok((Notes::new(), 0)) };
+    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok((Notes::new(), u64::MAX)) };
+    corrupt.assume_keys_of(database.network());
     require_key(&corrupt, database.network(), dir)?;
     let end = database.tip()?.number;
     // The page that has its tip may be lost, and not those before it.

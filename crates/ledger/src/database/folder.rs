@@ -77,6 +77,11 @@ fn refuse_first_format(dir: &Path) -> Result<(), DatabaseError> {
 pub(super) fn open_copy(dir: &Path, network: &Network) -> Result<Sqlite, DatabaseError> {
     let mut database = Sqlite::in_folder(dir)?;
     if database.network() != network {
+        // Those keys have no checksum, but an entry's signature shows whose it is.
+        database.assume_keys_of(network);
+        if database.entry(1).is_ok() {
+            return Err(DatabaseError::Corrupt("the network's keys are damaged".into()));
+        }
         return Err(DatabaseError::Foreign(dir.display().to_string()));
     }
     let tip = database.tip()?;

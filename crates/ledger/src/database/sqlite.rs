@@ -79,6 +79,11 @@ impl Sqlite {
         Ok(Self { connection, network })
     }
 
+    /// Reads it from now on as a database of this network, whichever agency and first ledger key it names.
+    pub(super) fn assume_keys_of(&mut self, network: &Network) {
+        self.network = network.with_handover(self.network.handover());
+    }
+
     /// Prepares for many writes, which readers do not hold up.
     pub(super) fn use_write_ahead_log(&self) -> Result<(), DatabaseError> {
         Ok(self.connection.pragma_update(None, "journal_mode", "WAL")?)
