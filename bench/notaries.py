@@ -2,9 +2,13 @@
 
 import atexit
 import contextlib
+import os
 import shutil
+import signal
 import subprocess
+import sys
 import threading
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -95,3 +99,22 @@ def _dismiss(rosters: Iterable[Path]) -> None:
 _LOCK = threading.Lock()
 _PROVIDED: dict[Path, list[Notary]] = {}
 atexit.register(_dismiss, _PROVIDED)
+
+
+def _outlast(caller: int, command: Sequence[str]) -> None:
+    """For `with-notaries`: returns to the shell at once, and keeps the notaries until that process has ended."""
+    rig.HOST = rig.own_host()
+    provide(command)
+    started = [notary.process.pid for group in _PROVIDED.values() for notary in group if notary.process]
+    if started and not os.fork():
+        os.closerange(0, 3)
+        while Path(f"/proc/{caller}").exists():
+            time.sleep(1)
+        for pid in started:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    _outlast(int(sys.argv[1]), sys.argv[2:])

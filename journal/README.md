@@ -264,6 +264,10 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A payer's newer leaf undid a failed check](check-undone-by-a-newer-leaf.md) |
 | | [Closing orders outlived their reasons](replicated-closing-orders.md) |
 | N9 | [The upgrade wrote losses off by a guess](write-off-review.md) |
+| | [A ledger signed without notaries](ledger-without-notaries.md) |
+| | [A lost database and a fresh roster signed numbers again](fresh-roster.md) |
+| | [`replace-ledger` dropped what only notaries held](replace-ledger-needs-a-quorum.md) |
+| | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [What has no cure offline](no-cure-offline.md) |

@@ -23,7 +23,7 @@ again. Both halves of a double spend were then final, and settlement stopped unt
 Because every start now waits, the overrule had to be reliable (B21). It is answered only once it is in the database, as `force` is. A second
 process reads it from there. A refused `restore` no longer marks a sound database, and a ledger that is `behind` names the way on.
 
-**Not cured** ([ledger.md](../docs/ledger.md#every-start-listens)).
+**Not cured** ([ledger.md](../docs/ledger.md#the-first-start-with-notaries)).
 - A snapshot from before a gateway first linked, if that gateway is cut off and no other has been linked since. The ledger and all that it can ask are
   then exactly as after a crash. Refusing a new gateway until an old one has recorded it would close this, except for the first gateway. It would
   also stop settlement whenever a new kiosk replaces a drowned one, so it was not done.

@@ -292,7 +292,7 @@ Twelve seeds had failed on earlier trees.
 - **Long lines with a lying relay** are sometimes still behind after 300 s. See [routes and queries](routes-and-queries.md#getting-round-a-liar), and seed 5449078041564 [below](#the-sweep-at-7ae947d4).
 - A block that only [the second ledger process](b03-second-ledger-process.md) holds does not stop its owner behind a light gateway. No seed has shown that.
 - A ledger's snapshot is put back only while some gateway has the last checkpoint, and that gateway keeps its disk until the ledger has caught up. If the ledger can
-  learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#every-start-listens), and both are counted.
+  learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#the-first-start-with-notaries), and both are counted.
 - Not simulated: an equivocation whose sides conflict, a stolen certificate or an honest node's that expires, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, and floods of anything but requests.
 

@@ -20,3 +20,11 @@
 **Found by** a second test of the operator's tools. `backup --through 2` replaced a backup of 5 checkpoints, whose last entry had rotted, by one of 2.
 
 **Cause.** Only the notes were salvaged from the rotten copy. **Fix.** The new copy reaches at least its last number. **Test.** `ranged_backup_shortens_a_rotten_one`. It costs nothing.
+
+## Backups that do not open, or name other keys
+**Found by** a third test of the operator's tools. `--through` still shortened a backup that had lost its last page. A flipped bit in the network's keys made a backup "another network's" for good.
+
+**Fix.** A backup that does not open is replaced by a whole one. A database with other keys, whose first entry this network's ledger has signed, is damaged.
+A flip in the format number or the schema still fails the backup with an error, since that looks like another release's file.
+
+**Tests.** `ranged_backup_shortens_one_that_has_lost_its_last_page` and `backup_with_a_rotten_key_is_never_set_aside`. It costs nothing.

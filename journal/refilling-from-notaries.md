@@ -1,0 +1,25 @@
+# Refilling a ledger, or a notary
+
+Independent tests of the operator's tools found each of these.
+
+## An empty ledger denied final payments
+With its notaries cut off, a ledger on an empty database answered 404 for a final payment, and exported checkpoint 0. It counted as caught up 6 s after its start, whoever had answered.
+
+**Fix.** Until a quorum has been heard, every database counts as restored. **Tests.** `empty_ledger_denies_final_payments_while_its_notaries_are_cut_off`, and `a_database_may_have_gone_back_in_time_until_a_quorum_has_been_heard`.
+**Cost.** A ledger that restarts while two notaries are away answers 503 except about final payments, and sends no heartbeat. Phones then trade as if cut off.
+
+## An empty database refused a later key
+After `replace-ledger`, a database from `create-ledger` was refused, since `network.json` names only the first key.
+
+**Fix.** A ledger with an empty database and another key asks the notaries for the agency's handover. **Test.** `empty_database_is_not_refilled_after_a_new_key`. It costs nothing.
+
+## A gateway came first, and the signatures were lost
+A restored ledger got its settled blocks back from a gateway, which has no signatures for them. The notaries' entries then filled only the database. An owner on an empty disk waited for her last signature for good.
+
+**Fix.** When an owner asks for a signature that the log lacks, the ledger also looks in the entry that anchored the block. **Test.** `restored_ledger_that_hears_a_gateway_first_strands_a_wiped_owner`.
+**Cost.** One look-up a second at most. An aggregate may be in an earlier entry, and the search gives up after 200,000 blocks.
+
+## One rotten entry stopped a notary's refill
+A notary is refilled from the database, newest first, and got nothing from a damaged entry on.
+
+**Fix.** The ledger fetches that entry from another notary. **Test.** `a_notary_is_refilled_from_the_others_past_an_entry_that_has_rotted_in_the_database`. The database's copy stays damaged until a restore.
