@@ -191,7 +191,14 @@ impl<D: Disk> Device<D> {
         // An honest neighbour asks once, and its answer proves what it says even if the question has come twice.
         let has_budget = self.cx.neighbour(peer).head_exchange.supplied < Evidence::MOST_BYTES;
         let height = if has_budget { height } else { u32::MAX };
-        let known_height = self.role.height_of(&self.cx.address_of(peer)).max(height);
+        let owner = self.cx.address_of(peer);
+        let known_height = self.role.height_of(&owner).max(height);
+        // The ledger's own neighbours send it no head query.
+        if known_height > height
+            && let Some((requests, _)) = self.full_mut().and_then(|full| full.signature_requests())
+        {
+            requests.askers.push(owner);
+        }
         self.cx.neighbour(peer).head_exchange.known_height = Some(known_height);
         self.answer_head_request(peer, height);
     }
@@ -209,7 +216,7 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn answer_head_request(&mut self, peer: Peer, height: u32) {
+    pub(crate) fn answer_head_request(&mut self, peer: Peer, height: u32) {
         let mut reply = self.role.head_reply(&self.cx, peer, height);
         // An owner who is ready to sign is stopped only by a proof, and that may be in a later slice of a bundle.
         let is_news = reply.head.is_some_and(|head| head.seq >= height);

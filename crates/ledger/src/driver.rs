@@ -162,11 +162,7 @@ impl Driver {
     /// A gateway brings settled blocks back without their signatures, and the log cannot add one later.
     fn supply_signature(&mut self, id: BlockId, number: u64) -> Result<(), Stopped> {
         let Some(proof) = find_signature(&mut *self.database, &id, number) else { return Ok(()) };
-        self.handle.blocking_with(move |device| {
-            if let Some(at) = device.lattice().find(&id) {
-                device.admit(|lattice| lattice.add_late_proof(at, Arc::unwrap_or_clone(proof)));
-            }
-        })
+        self.handle.blocking_with(move |device| device.add_late_signature(id, Arc::unwrap_or_clone(proof)))
     }
 }
 

@@ -108,9 +108,10 @@ fn a_deposed_primary_does_not_pass_for_a_database_that_has_gone_back_in_time() {
     let (url, economy) = (&schema.url, Economy::new(0));
     let network = &economy.fixture.network;
     Postgres::create(url, network).unwrap();
+    let mut woken = Process::new(&economy.fixture);
+    woken.finish(&mut Postgres::open(url, Replication::Waived).unwrap());
     let standby = AbsentStandby::new(url);
-    let (mut woken, mut deposed) =
-        (Process::new(&economy.fixture), Postgres::open(url, Replication::Required).unwrap());
+    let mut deposed = Postgres::open(url, Replication::Required).unwrap();
     woken.finish(&mut deposed);
 
     let (mut other, mut promoted) = (Process::new(&economy.fixture), in_memory(network));

@@ -97,7 +97,7 @@ impl<D: Disk> Full<D> {
         // The head itself has no proof while a large bundle is on its way in.
         let lowest = height.max(1).max(lattice.anchored(account).saturating_sub(1));
         let mut news = lattice.lineage(head).take_while(|at| seq(at) >= lowest);
-        if let Some(proved) = news.find(|at| lattice.stored_proof(*at).is_some()) {
+        if let Some(proved) = news.find(|at| lattice.has_proof(*at)) {
             let unsynced = lattice.lineage(proved).take_while(|at| at.0 >= self.durable_len).count();
             let prover = FullProver::new(lattice, None);
             let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);

@@ -4,7 +4,7 @@
 //! owner on a new phone that her last block is hers. The gateway that first brought that block can, wherever she is now.
 //! So can the database, if the notaries have supplied that entry.
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Proof};
 use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
@@ -41,6 +41,16 @@ impl<D: Disk> Device<D> {
         Some((id, lattice.last_anchor(lattice.account(&id.account)?)?.first()?.number))
     }
 
+    /// Takes a proof that the caller has checked, and shows it to the block's owner if she is a neighbour.
+    pub fn add_late_signature(&mut self, id: BlockId, proof: Proof) {
+        let Some(at) = self.lattice().find(&id) else { return };
+        self.admit(|lattice| lattice.add_late_proof(at, proof));
+        let owners = self.cx.neighbours.iter().filter(|(_, neighbour)| neighbour.address == id.account);
+        for peer in Vec::from_iter(owners.map(|(peer, _)| *peer)) {
+            self.answer_head_request(peer, id.seq);
+        }
+    }
+
     pub(crate) fn send_signature(&mut self, peer: Peer, id: BlockId) {
         let Some(lattice) = self.lattice_if_full() else { return };
         let prover = FullProver::new(lattice, None);
@@ -64,7 +74,7 @@ impl<D: Disk> Device<D> {
             && evidence.has_signature(lattice.network(), &key, &id) == Ok(true)
             && let Some(proof) = run.proof.clone()
         {
-            self.admit(|lattice| lattice.add_late_proof(at, proof));
+            self.add_late_signature(id, proof);
         }
     }
 }
