@@ -14,9 +14,9 @@ After `replace-ledger`, a database from `create-ledger` was refused, since `netw
 **Fix.** A ledger with an empty database and another key asks the notaries for the agency's handover. **Test.** `empty_database_is_not_refilled_after_a_new_key`. It costs nothing.
 
 ## A gateway came first, and the signatures were lost
-A restored ledger got its settled blocks back from a gateway, which has no signatures for them. The notaries' entries then filled only the database. An owner on an empty disk waited for her last signature for good.
+A restored ledger got its settled blocks back from a gateway, which has no signatures for them. After 5 s it wrote those to its database too. If the notaries came sooner, their entries filled only the database. An owner on an empty disk waited for her last signature for good.
 
-**Fix.** When an owner asks for a signature that the log lacks, the ledger also looks in the entry that anchored the block. **Test.** `restored_ledger_that_hears_a_gateway_first_strands_a_wiped_owner`.
+**Fix.** The ledger adopts nothing from a gateway until a quorum of notaries has answered. When an owner asks for a signature that the log lacks, the ledger also looks in the entry that anchored the block. **Test.** `restored_ledger_that_hears_a_gateway_first_strands_a_wiped_owner`.
 **Cost.** One look-up a second at most. An aggregate may be in an earlier entry, and the search gives up after 200,000 blocks.
 
 ## One rotten entry stopped a notary's refill

@@ -295,6 +295,7 @@ impl Settlement {
             },
             // A notary's entry is the original, with all its evidence. One that is adopted from a gateway has less.
             State::Behind if notaries.may_supply(tip.number + 1) => None,
+            State::Behind if !notaries.awaited(u64::MAX).is_empty() => Some(self.read(lattice)),
             State::Behind if tip.number < self.counted_at_read && self.has_read_all(tip) => {
                 self.adopt(lattice, tip, is_admitting).map(|adopted| self.commit(adopted))
             }
