@@ -11,6 +11,8 @@
 | A sale in eight parts counted as one part against the limit. | Each part counts. | `every_falsely_discharged_part…` |
 | A light payer called a loser repaid though its retry had bounced. | It stands as the retry that the discharge names. | `a_loser_is_owed_as_far_as_its_retry_has_bounced` |
 | Beyond 32, retried payments stayed losses on a light stall. A light payee was owed a retried payment. | A statement lists the earlier claims that are made good, and is worked out again when a debtor's chain grows. | `many_losers_at_one_price…` |
+| With that fixed, a light stall saw her loss end while its payer was still flagged. | A statement counts only a final discharge, and the ledger reviews standings at each checkpoint. | `a_light_stall_counts_a_discharge…` |
+| A debt that its payee never relied on kept its `owed` after a forfeit's payout (only read). | The page reads it afresh. | None |
 | After a start, a stored statement outlived an empty one (only read). | The first query names a digest that matches none. | None |
 | After a lost disk, a request that was paid in part could be paid in full. | The wallet asks each neighbour for the tags of its latest forgotten sends. | `a_request_that_was_paid_in_part…` |
 

@@ -707,3 +707,52 @@ fn a_missing_send_and_the_forced_send_that_spent_it_cost_the_agency_once() {
         assert_eq!(balances(&town, [AGENCY, 2, 3]), [reserve - 50, 0, 50], "{is_granted_first} {away:?}");
     }
 }
+
+#[test]
+fn a_closed_accounts_loser_that_looks_retried_is_paid_only_by_approval() {
+    let mut town = town();
+    let fork = town.heads[CHEAT];
+    let loser = town.sign(CHEAT, Body::send(town.heads[2].account, 100.try_into().unwrap(), 777));
+    town.heads[CHEAT] = fork;
+    assert_eq!(compensate(&mut town, &[CHEAT]), 0);
+    assert_eq!(pay_plan(&mut town, &approving([loser])), 100);
+}
+
+/// No block tells the friend from a victim.
+#[test]
+#[should_panic(expected = "the later victim gets nothing")]
+fn a_cheats_friend_who_claims_first_leaves_some_of_the_cap() {
+    let mut town = town();
+    let fork = town.heads[CHEAT];
+    pay_again(&mut town, CHEAT, 4, 100);
+    assert_eq!(compensate(&mut town, &[CHEAT]), 100);
+    town.heads[CHEAT] = fork;
+    let loser = pay_again(&mut town, CHEAT, 5, 60);
+    town.anchor();
+    assert_eq!(plan(&town, &approving([loser])).total(), 60);
+    assert!(plan(&town, &Terms::default()).total() > 0, "the later victim gets nothing");
+}
+
+/// No block tells her claim from an invented one.
+#[test]
+#[should_panic(expected = "nobody pays the payee")]
+fn a_send_that_never_reaches_the_ledger_is_compensated() {
+    let mut town = town();
+    let drowned = Block::after(&town.heads[3], send(town.heads[4].account, 20));
+    town.sign(4, Body::Receive { source: town.fixture.network.id(&drowned) });
+    assert_eq!(compensate(&mut town, &[3]), 20, "nobody pays the payee");
+}
+
+/// No block tells her send from a thief's.
+#[test]
+#[should_panic(expected = "the heir is only asked")]
+fn a_saved_payment_that_a_closing_rejects_is_due_from_the_heir() {
+    let mut town = town();
+    let fork = town.heads[3];
+    town.close(3, 5);
+    town.heads[3] = fork;
+    town.pay(3, 4, 20);
+    town.anchor();
+    let [debt] = Debts::new(&town.lattice).liabilities(town.account(5))[..] else { panic!("there is no debt") };
+    assert_eq!(debt.due, 20, "the heir is only asked");
+}

@@ -251,6 +251,24 @@ fn a_retry_is_paid_once_and_two_purchases_at_one_price_twice_with_no_question() 
 }
 
 #[test]
+fn a_light_stall_counts_a_discharge_only_once_it_is_final_and_its_payer_is_cleared() {
+    let mut mesh = Mesh::new("LGlll");
+    drop_tags(&mut mesh);
+    let lost = pay_on_both_branches(&mut mesh, PRICE, true);
+    hamlet_comes_to_town(&mut mesh);
+    mesh.is_settling = false;
+    mesh[PAYER].decline_debt(&lost).unwrap();
+    mesh.within(60, |mesh| arrears(mesh, PAYER) == 0);
+    mesh.cut(GATEWAY, STALL);
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(30);
+    assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
+    mesh.is_settling = true;
+    mesh.within(60, |mesh| owing(mesh, STALL, &lost).owed == 0);
+    assert_eq!(mesh[STALL].flag(&mesh.address(PAYER)), None);
+}
+
+#[test]
 fn a_retry_is_discharged_though_it_has_emptied_the_account() {
     for kinds in KINDS {
         let mut mesh = Mesh::new(kinds);

@@ -80,18 +80,28 @@ impl Statement {
             LocalBody::Send { .. } => Some(at),
             _ => lattice.source(at, &lattice.record(at)),
         };
+        // Her history shows her a provisional repayment and its flip, but neither a discharge nor the flip of that.
+        let settled = Debts::settled(lattice);
+        let owing_of = |send: Ref| {
+            let owing = debts.owing(send);
+            if debts.is_discharged(send) && !settled.is_discharged(send) {
+                Owing { owed: owing.owed + owing.repaid, due: owing.owed + owing.repaid, repaid: 0 }
+            } else {
+                owing
+            }
+        };
         let mut rejected = Vec::from_iter(
             prover.rejected_blocks(account).take(SEARCHED_BLOCKS).filter_map(|at| Some((send_of(at)?, at))),
         );
         rejected.sort_by_key(|(send, _)| Reverse(*send));
         let (latest, earlier) = rejected.split_at(rejected.len().min(MOST_OWING - MOST_LISTED));
-        let mut owing = Vec::from_iter(latest.iter().map(|(send, _)| (*send, debts.owing(*send))));
+        let mut owing = Vec::from_iter(latest.iter().map(|(send, _)| (*send, owing_of(*send))));
         let has_lost = |send: Ref| lattice.status(send).verdict == Verdict::Lost;
-        let is_made_good = |send: Ref| has_lost(send) && debts.owing(send).owed == 0;
+        let is_made_good = |send: Ref| has_lost(send) && owing_of(send).owed == 0;
         let made_good = earlier.iter().filter(|(send, _)| is_made_good(*send)).take(MOST_REJECTED_CLAIMS);
         let made_good = made_good.map(|(_, claim)| lattice.fields(*claim).seq).collect();
         let rejected_incomes = Vec::from_iter(rejected_incomes.take(MOST_LISTED));
-        owing.extend(rejected_incomes.iter().map(|send| (*send, debts.owing(*send))));
+        owing.extend(rejected_incomes.iter().map(|send| (*send, owing_of(*send))));
         let sends = rejected.iter().map(|(send, _)| send).chain(&rejected_incomes).copied();
         let unpaid = sends.filter(|send| has_lost(*send) && !is_made_good(*send));
         let debtors = unpaid.map(|send| lattice.fields(send).account).collect();
@@ -106,7 +116,7 @@ impl Statement {
             rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
-        prover.count_steps(debts.reads() as usize);
+        prover.count_steps((debts.reads() + settled.reads()) as usize);
         (statement, debtors)
     }
 

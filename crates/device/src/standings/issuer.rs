@@ -110,7 +110,9 @@ impl Issuer {
         let is_due = |last: Option<(Revision, Duration)>, timer| {
             last.is_none_or(|(seen, at)| seen != revision && clock.expired(timer, at))
         };
-        if is_due(self.last_search, Timer::StandingSearch) {
+        // A payer is cleared with the checkpoint that shows her payee the debt settled.
+        let has_checkpoint = self.last_search.is_some_and(|(seen, _)| seen.checkpoint != revision.checkpoint);
+        if has_checkpoint || is_due(self.last_search, Timer::StandingSearch) {
             let mut accounts = Vec::from_iter(lattice.accounts_in_question());
             if self.last_search.is_none_or(|(seen, _)| seen.standings != revision.standings) {
                 accounts.extend(standings.flagged().filter_map(|address| lattice.enrolled(&address)));

@@ -235,6 +235,11 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         self.book(self.lattice.fields(send).account).repaid(send)
     }
 
+    /// Whether a send has lost, and another bears its order.
+    pub fn is_discharged(&self, send: Ref) -> bool {
+        self.book(self.lattice.fields(send).account).loser(send).is_some_and(|loser| loser.discharged_for.is_some())
+    }
+
     /// How far a send has been made good. All is zero unless it is rejected.
     pub fn owing(&self, send: Ref) -> Owing {
         let Some(send) = self.send(send).filter(|send| self.is_rejected(send.at)) else { return Owing::default() };

@@ -143,6 +143,12 @@ impl Owner {
     }
 
     fn is_unpaid(&self, debt: &Liability, orders: &mut PaidOrders, review: &mut Review) -> bool {
+        // Only another request overrides a discharge. She may have paid that price any number of times since.
+        let is_settled = orders.discharged_for(&debt.send).is_some_and(|retry| !self.predates_tags(&retry));
+        if is_settled && self.compared_order(&debt.send, review).request.is_none() {
+            review.retried.insert(debt.send);
+            return false;
+        }
         let rivals = Vec::from_iter(orders.rivals(&debt.send).map(|it| (self.compare(debt, &it.send, review), it)));
         let Some(closest) = rivals.iter().map(|(likeness, _)| *likeness).min() else { return true };
         if closest == Likeness::OtherRequest {
@@ -186,8 +192,7 @@ impl Owner {
     }
 
     fn compare(&self, debt: &Liability, rival: &BlockId, review: &mut Review) -> Likeness {
-        let [one, other] =
-            [debt.send, *rival].map(|it| *review.compared.entry(it).or_insert_with(|| self.order_of(&it)));
+        let [one, other] = [&debt.send, rival].map(|send| self.compared_order(send, review));
         let is_same_key = one.key.zip(other.key).map(|(one, other)| one == other);
         let is_same_request = one.request.zip(other.request).map(|(one, other)| one == other);
         match (is_same_key, is_same_request) {
@@ -204,6 +209,10 @@ impl Owner {
         let Some(request) = self.request_of(rival).or(self.request_of(&debt.send)) else { return false };
         let asked = self.sales.asked.get(&Sale { payee: debt.to, request });
         asked.is_none_or(|asked| asked.cents() / 2 < debt.face.cents())
+    }
+
+    fn compared_order(&self, send: &BlockId, review: &mut Review) -> OrderIdentity {
+        *review.compared.entry(*send).or_insert_with(|| self.order_of(send))
     }
 
     fn order_of(&self, send: &BlockId) -> OrderIdentity {
