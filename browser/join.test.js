@@ -47,6 +47,7 @@ test("a resident joins at a cut-off kiosk, pays with her PIN, and is restored fr
   await page.getByLabel("The same again").fill("٢٤٦٨");
   await shot(page, "join-pin");
   await click(page, "Use this PIN");
+  await sees(page, ".note.good", "Your PIN is saved");
   await sees(page, ".balance .total", "0.00");
 
   await office.ledger.start();

@@ -33,8 +33,11 @@ export function home(_, { watch, left }) {
     kind.hidden = !light;
     show(kind, light && note("plain", isInReach ? "near" : "alone", t(isInReach ? "light-in-reach" : whyUnchecked)));
   });
+  const news = sessionStorage.getItem("news");
+  sessionStorage.removeItem("news");
   return [
     h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
+    news && note("good", "yes", t(news)),
     unansweredNotices({ watch, left }),
     balance,
     actions,

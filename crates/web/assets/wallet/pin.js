@@ -35,7 +35,10 @@ function pinForm(isSet, isForgotten) {
   /** @param {?string} pin */
   const save = (pin) =>
     call("wallet/pin", { method: "PUT", body: { pin, ...(isSet && isForgotten ? { phrase: phrase.value } : { present: digits(present) }) } }).then(
-      () => location.replace(to("")),
+      () => {
+        sessionStorage.setItem("news", pin === null ? "pin-is-removed" : "pin-is-saved");
+        location.replace(to(""));
+      },
       (error) => show(complaint, note("bad", "warning", explain(error))),
     );
   /** @param {Event} event */
