@@ -1,14 +1,19 @@
 //! What a device says in a QR code, when it has no radio. The reader takes it as a link that lasts for one flush, so a code has
 //! no messages and no rules of its own.
 
-use kestrel_lattice::{BlockId, PublicKey};
-use kestrel_light::{Hello, Item, Want, conflicts_digest};
+use kestrel_lattice::{Address, BlockId, PublicKey};
+use kestrel_light::{Destination, Hello, Item, Want, conflicts_digest};
+use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 use kestrel_wallet::Keep;
 use kestrel_wallet::note::SignedNote;
 
+use crate::settled_blocks::{first_page, logged_chain};
 use crate::{Device, Message, NoteMessage};
+
+/// A code for a full node that is behind has so many of the payer's latest blocks.
+const BLOCKS_FOR_FULL_NODE: u32 = 64;
 
 impl<D: Disk> Device<D> {
     /// One of the owner's payments, for a payee who holds nothing of its proof. None if that cannot be made now.
@@ -19,6 +24,31 @@ impl<D: Disk> Device<D> {
             None => self.full()?.supply(&want, most_bytes)?,
         };
         if evidence.is_empty() { None } else { Some(Keep { id, evidence }) }
+    }
+
+    /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
+    pub fn checkpoint_if_cut_off(&self) -> Option<u64> {
+        if self.route().is_some_and(|route| route.destination == Destination::Ledger) {
+            return None;
+        }
+        Some(self.lattice_if_full()?.last_checkpoint().0)
+    }
+
+    /// The owner has read a request that names this checkpoint.
+    pub fn note_payee_checkpoint(&mut self, payee: Address, checkpoint: u64) {
+        self.cut_off_payee = Some((payee, checkpoint));
+    }
+
+    /// The blocks that lead to a payment, if that request's payee may lack some that have been settled since. A lattice
+    /// cannot start from a leaf, and a code's reader cannot ask for more.
+    pub fn chain_for_payee(&mut self, id: BlockId, payee: Address) -> Option<Keep> {
+        let (address, checkpoint) = self.cut_off_payee?;
+        if address != payee || checkpoint >= self.state_root()?.number {
+            return None;
+        }
+        let (entries, after) = (self.read_wallet_log().ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE));
+        let run = first_page(logged_chain(self.network(), entries, after, id))?;
+        Some(Keep { id, evidence: Evidence::of_run(run) })
     }
 
     /// The note of one of her payments, as it goes to a payee in range.

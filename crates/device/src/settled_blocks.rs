@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Block, BlockId, Network, Proof, Run};
+use kestrel_lattice::{Block, BlockId, Network, Proof, Run, Signed};
 use kestrel_light::{Destination, Item, SignedConfirmation, Want};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
@@ -93,21 +93,35 @@ impl<D: Disk> Device<D> {
 
 /// The first page of the blocks after `known` that lead to `last`. None if the log lacks any, as it may after a lost disk.
 fn page_between(network: &Network, entries: Vec<LogEntry>, known: BlockId, last: BlockId) -> Option<Run> {
+    let chain = logged_chain(network, entries, known.seq, last);
+    if chain.first()?.0.prev_id() == Some(known) { first_page(chain) } else { None }
+}
+
+/// The blocks after a sequence number that lead to `last`, as far back as the log has them all. Lowest first.
+pub(crate) fn logged_chain(
+    network: &Network,
+    entries: Vec<LogEntry>,
+    after: u32,
+    last: BlockId,
+) -> Vec<(Block, Signed)> {
     let mut logged = BTreeMap::new();
     for entry in entries {
         if let LogEntry::Signed { block, signature, .. } = entry
-            && block.seq > known.seq
+            && block.seq > after
         {
             logged.insert(network.id(&block), (block, signature));
         }
     }
-    let (mut chain, mut id) = (Vec::new(), last);
-    while id != known {
-        let (block, signature) = logged.remove(&id)?;
-        id = block.prev_id()?;
+    let (mut chain, mut next) = (Vec::new(), Some(last));
+    while let Some((block, signature)) = next.and_then(|id| logged.remove(&id)) {
+        next = block.prev_id();
         chain.push((block, signature));
     }
     chain.reverse();
+    chain
+}
+
+pub(crate) fn first_page(mut chain: Vec<(Block, Signed)>) -> Option<Run> {
     chain.truncate(Run::PAGE as usize);
     let proof = Some(Proof::Signed(chain.last()?.1));
     let Block { account, seq, prev, .. } = chain[0].0;

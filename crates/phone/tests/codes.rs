@@ -209,11 +209,11 @@ async fn each_wrong_code_has_its_own_error_and_leaves_no_payment() -> Result<()>
 
     // The payer lies about whom the send pays, and then leaves the send out.
     let Reading::Whole(_, content) = Content::read(&config.network, &frames)? else { bail!("frames are missing") };
-    let Content::Payment { to, mut keep, note } = *content else { bail!("it is no payment") };
-    let lie = Content::Payment { to: bystander.address(), keep: keep.clone(), note: None };
+    let Content::Payment { chain: None, to, mut keep, note } = *content else { bail!("it is no payment") };
+    let lie = Content::Payment { chain: None, to: bystander.address(), keep: keep.clone(), note: None };
     assert_eq!(refusal(bystander, &lie.frames(&config.network, &config.identity)?).await, BadCode::NotKept);
     keep.evidence.runs.clear();
-    let lie = Content::Payment { to, keep, note };
+    let lie = Content::Payment { chain: None, to, keep, note };
     assert_eq!(refusal(stall, &lie.frames(&config.network, &config.identity)?).await, BadCode::NotKept);
     assert_eq!(stall.summary().await?.payments, 0);
 

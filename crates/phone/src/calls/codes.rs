@@ -57,7 +57,7 @@ impl Phone {
         let to = payment.ok_or(BadCode::Unavailable)?.with;
         self.show(move |device| {
             let keep = device.keep_for_payee(id).ok_or(BadCode::Unavailable)?;
-            Ok(Content::Payment { to, keep, note: device.note_for_payee(&id) })
+            Ok(Content::Payment { to, chain: device.chain_for_payee(id, to), keep, note: device.note_for_payee(&id) })
         })
         .await
     }
@@ -77,7 +77,9 @@ impl Phone {
         };
         match content {
             _ if author.address() == self.owner => Err(BadCode::NotForThisPhone.into()),
-            Content::Payment { to, keep, note } if to == self.owner => self.take_payment(author, keep, note).await,
+            Content::Payment { to, chain, keep, note } if to == self.owner => {
+                self.take_payment(author, chain, keep, note).await
+            }
             Content::Receipt { receipt, note } if receipt.id.account == self.owner => {
                 let id = receipt.id;
                 self.handle.visit(author, with_note(note, Owner::Receipt(receipt))).await?;
@@ -96,12 +98,20 @@ impl Phone {
         }
     }
 
-    async fn take_payment(&self, payer: PublicKey, keep: Keep, note: Option<NoteMessage>) -> Result<Scanned, Error> {
+    async fn take_payment(
+        &self,
+        payer: PublicKey,
+        chain: Option<Keep>,
+        keep: Keep,
+        note: Option<NoteMessage>,
+    ) -> Result<Scanned, Error> {
         let id = keep.id;
         let is_listed = async || self.look(move |view| view.page.number_of(&id).is_some()).await;
         let was_known = is_listed().await?;
         let (mut receipt, mut note_receipt) = (None, None);
-        for answer in self.handle.visit(payer, with_note(note, Owner::Keep(keep))).await? {
+        let mut messages = Vec::from_iter(chain.map(|chain| Owner::Keep(chain).into()));
+        messages.extend(with_note(note, Owner::Keep(keep)));
+        for answer in self.handle.visit(payer, messages).await? {
             match answer {
                 Message::Owner(Owner::Receipt(given)) => receipt = Some(given),
                 Message::Note(given @ NoteMessage::Receipt(_)) => note_receipt = Some(given),
@@ -132,7 +142,7 @@ impl Phone {
 
     async fn show<F>(&self, content: F) -> Result<Vec<String>, Error>
     where
-        F: FnOnce(&Device<Folder>) -> Result<Content, BadCode> + Send + 'static,
+        F: FnOnce(&mut Device<Folder>) -> Result<Content, BadCode> + Send + 'static,
     {
         Ok(self.handle.with(|device| content(device)?.frames(device.network(), device.identity())).await??)
     }

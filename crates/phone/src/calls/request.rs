@@ -12,7 +12,7 @@ use crate::{Error, PayeeCheck, Phone};
 
 const SCHEME: &str = "kestrel:";
 
-/// `kestrel:ADDRESS?amount=CENTS&request=NAME&day=DAY&voucher=HEX`. Any parameter may be missing, and a bare address is a request too.
+/// `kestrel:ADDRESS?amount=CENTS&request=NAME&day=DAY&checkpoint=NUMBER&voucher=HEX`. Any parameter may be missing, and a bare address is a request too.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
     /// The payee.
@@ -23,6 +23,8 @@ pub struct Request {
     pub name: Option<RequestName>,
     /// The payment may be dated by this day alone. Without it, the payee asks for the exact minute.
     day: Option<Day>,
+    /// The last that the payee has, if she is a full node that is cut off.
+    checkpoint: Option<u64>,
     voucher: Option<Box<Voucher>>,
 }
 
@@ -58,6 +60,7 @@ impl fmt::Display for Request {
             self.amount.map(|amount| format!("amount={}", amount.cents())),
             self.name.map(|name| format!("request={name}")),
             self.day.map(|day| format!("day={}", day.0)),
+            self.checkpoint.map(|number| format!("checkpoint={number}")),
             self.voucher.as_ref().map(|voucher| format!("voucher={}", voucher.to_text())),
         ];
         for (index, parameter) in parameters.into_iter().flatten().enumerate() {
@@ -74,9 +77,17 @@ impl FromStr for Request {
         let text = text.trim().to_lowercase();
         let text = text.strip_prefix(SCHEME).unwrap_or(&text);
         let Some((to, parameters)) = text.split_once('?') else {
-            return Ok(Self { to: text.parse()?, amount: None, name: None, day: None, voucher: None });
+            return Ok(Self {
+                to: text.parse()?,
+                amount: None,
+                name: None,
+                day: None,
+                checkpoint: None,
+                voucher: None,
+            });
         };
-        let mut request = Self { to: to.parse()?, amount: None, name: None, day: None, voucher: None };
+        let mut request =
+            Self { to: to.parse()?, amount: None, name: None, day: None, checkpoint: None, voucher: None };
         for parameter in parameters.split('&') {
             match parameter.split_once('=') {
                 Some(("amount", cents)) if request.amount.is_none() => {
@@ -87,6 +98,9 @@ impl FromStr for Request {
                 }
                 Some(("day", day)) if request.day.is_none() => {
                     request.day = Some(Day(day.parse().map_err(|_| BadText::Address)?));
+                }
+                Some(("checkpoint", number)) if request.checkpoint.is_none() => {
+                    request.checkpoint = Some(number.parse().map_err(|_| BadText::Address)?);
                 }
                 Some(("voucher", text)) if request.voucher.is_none() => {
                     request.voucher = Some(Box::new(Voucher::from_text(text).ok_or(BadText::Address)?));
@@ -104,9 +118,10 @@ impl Phone {
     pub async fn request(&self, key: Option<&[u8]>, amount: Option<Amount>) -> Result<Request, Error> {
         let (enrolment, day) =
             self.handle.with(|device| (device.identity().enrolment.clone(), device.day_to_offer())).await?;
-        let day = key.and(day);
+        let (day, checkpoint) =
+            (key.and(day), key.and(self.handle.with(|device| device.checkpoint_if_cut_off()).await?));
         let voucher = enrolment.map(|it| Box::new(Voucher { registrar: it.registrar, signature: it.voucher }));
-        Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), day, voucher })
+        Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), day, checkpoint, voucher })
     }
 
     /// [`Phone::check_payee`] for a request that the owner has scanned. If that proves its payee's enrolment, neither this call
@@ -118,6 +133,9 @@ impl Phone {
         }
         if let (Some(name), Some(day)) = (request.name, request.day) {
             self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
+        }
+        if let Some(checkpoint) = request.checkpoint {
+            self.handle.with(move |device| device.note_payee_checkpoint(payee, checkpoint)).await?;
         }
         if let (Some(sale), Some(amount)) = (request.sale(), request.amount) {
             self.handle.with(move |device| device.note_asked(sale, amount)).await??;
@@ -144,12 +162,22 @@ mod tests {
                 for voucher in [None, Some(None), Some(Some(Certificate::default()))] {
                     let voucher =
                         voucher.map(|registrar| Voucher { registrar, signature: Signature::default() }.into());
-                    let request = Request { to, amount, name, day: name.map(|_| Day(20_826)), voucher };
+                    let request = Request {
+                        to,
+                        amount,
+                        name,
+                        day: name.map(|_| Day(20_826)),
+                        checkpoint: name.map(|_| 7),
+                        voucher,
+                    };
                     assert_eq!(format!(" {request}\n").to_uppercase().parse(), Ok(request));
                 }
             }
         }
-        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None, name: None, day: None, voucher: None }));
+        assert_eq!(
+            to.to_string().parse(),
+            Ok(Request { to, amount: None, name: None, day: None, checkpoint: None, voucher: None })
+        );
         for rest in [
             "?amount=0",
             "?amount=12.50",

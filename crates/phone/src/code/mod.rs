@@ -49,6 +49,8 @@ pub enum Content {
     Payment {
         /// Its payee.
         to: Address,
+        /// The payer's latest blocks, for a full node that may lack them.
+        chain: Option<Keep>,
         /// The request for a receipt.
         keep: Keep,
         /// Its note, if it has one.

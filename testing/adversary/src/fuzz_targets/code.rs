@@ -39,7 +39,12 @@ fn contents() -> [Content; 4] {
     let reply = HeadReply { is_caught_up: true, head: Some(id), evidence: evidence.clone(), checkpoints: Vec::new() };
     let note = kestrel_device::NoteMessage::Note(super::statements::signed_note(&mut Input(&[]), id).into());
     [
-        Content::Payment { to: WORLD.people[VICTIM].address(), keep: Keep { id, evidence }, note: Some(note) },
+        Content::Payment {
+            chain: None,
+            to: WORLD.people[VICTIM].address(),
+            keep: Keep { id, evidence },
+            note: Some(note),
+        },
         Content::Receipt { receipt: Receipt::sign(&WORLD.people[CHEAT].key, id), note: None },
         Content::HeadRequest { challenge: 1, height: 2 },
         Content::HeadReply { challenge: 1, reply },
