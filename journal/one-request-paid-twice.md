@@ -36,3 +36,5 @@ These were weighed, and not built.
 - An order for a request was taken for the retry of an unanswered one with no request, and lost its name. It is now always another sale.
 
 `browser/paid-codes.test.js` has both.
+
+An independent test of the core found that the page overrode `maybe-paid` for a short payment that was still owed, which was then paid twice. It now asks (`browser/short-payments.test.js`).

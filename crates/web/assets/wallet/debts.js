@@ -7,7 +7,7 @@ import { explain, money, t } from "../common/text.js";
 import { nameOf } from "./parts.js";
 import { oneAtATime, state } from "./state.js";
 
-/** @typedef {{id: string, to: string, kind: string, due: number, optional: number}} Debt */
+/** @typedef {{id: string, to: string, kind: string, due: number, optional: number, paid_alike: number}} Debt */
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 
 /** The first screen shows so many debts. The others follow as those are dealt with. */
@@ -46,9 +46,9 @@ export function nextStep({ direction, owed, due }) {
 }
 
 /** @param {Debt} debt */
-function debtNotice({ id, to, kind, due, optional }) {
+function debtNotice({ id, to, kind, due, optional, paid_alike: count }) {
   const complaint = h("div.stack", { role: "alert" });
-  const values = { amount: money(optional), name: nameOf(to) };
+  const values = { amount: money(optional), name: nameOf(to), count };
   /** @type {(action: string, label: string) => HTMLElement} */
   const choice = (action, label) => {
     const button = h("button", {}, label);

@@ -166,7 +166,12 @@ export function confirm({ key }, { watch, left }) {
       if (maySign && payee.denial) throw payee.denial;
       // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
       const isFirstTry = () => order.tries === 0 && !hasTriedRequest(order);
-      const passOver = (error) => (error.code === "maybe-paid" && isFirstTry() && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
+      const passOver = async (error) => {
+        if (error.code !== "maybe-paid" || !isFirstTry() || !isKnownToHer(error.earlier)) throw error;
+        // The wallet repays a rejected payment, so only she can say that this is another purchase.
+        if ((await call(`payments/${error.earlier}`)).owed > 0) throw error;
+        return send(error.earlier);
+      };
       const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
       for (const { key } of paidLongAgo) update({ key }, { isSeen: true });
       if (!left.aborted) location.replace(toOutcome(order, id, before.id));
