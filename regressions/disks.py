@@ -29,6 +29,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
 import notaries  # noqa: E402
 import rig
+from printed_codes import printed_code
 
 GRANT, KEYS, GATEWAYS, STRANGER = 1_000_000, range(9), (1, 2), 9
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -177,6 +178,8 @@ class Phone(rig.Node):
         """Asks again while the wallet may not sign yet, as `kestrel pay` does."""
         def decided():
             answer = self.ask("payments", {"to": to, "amount": cents}, key)
+            if answer[1].get("code") == "unchecked-payee":
+                self.call("request/read", {"text": printed_code(self.flags[3].parent, to)})
             return answer[0] not in (0, 503) and answer
         return rig.wait_for(decided, seconds, "answer to an order")
 
