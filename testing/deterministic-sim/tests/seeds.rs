@@ -220,14 +220,14 @@ fn an_answer_after_an_equivocation_stops_an_old_disk() {
     replay_open(2002017223, "though an answer had told it of that block");
 }
 
-/// B30: this was not traced.
+/// The plan was above the agency's reserve.
 #[test]
 fn the_agency_repays_a_debt_of_an_account_that_was_closed_to_it() {
-    replay_open(2305843009219711397, "for a closed account, and has not repaid");
+    replay(2305843009219711397);
 }
 
-/// B30: several of this owner's sends were forced. It was not traced.
+/// A stuck send from before a fork had a later loser's price.
 #[test]
 fn a_solvent_owner_is_cleared_after_forced_sends() {
-    replay_open(91032558, "solvent owner");
+    replay(91032558);
 }

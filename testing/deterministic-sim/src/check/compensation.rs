@@ -64,12 +64,17 @@ impl World {
         let paid = repaid(&|send| send == *named);
         ensure!(paid <= missing, "with {id:?}, the agency has paid {paid} cents of the {missing} that {named:?} lacks");
 
-        // Once for what it has left to the agency, and once for its cap.
-        let is_income = |block: &Block| block.account == debtor && block.source_id().is_some();
-        let incomes = oracle.finals.iter().filter(|(id, _)| oracle.blocks.get(id).is_some_and(is_income));
-        let had: u64 = incomes.map(|(_, outcome)| outcome.moved).sum();
+        let income_of = |account: Address| -> u64 {
+            let is_income = |block: &Block| block.account == account && block.source_id().is_some();
+            let incomes = oracle.finals.iter().filter(|(id, _)| oracle.blocks.get(id).is_some_and(is_income));
+            incomes.map(|(_, outcome)| outcome.moved).sum()
+        };
+        // Its cap, and what it has left to the agency. If that came through an heir, it includes that heir's own money.
+        let heirs = oracle.closed_to(id.account).filter(|heir| oracle.closed_to(*heir).any(|closed| closed == debtor));
+        let had = income_of(debtor);
+        let left = heirs.map(income_of).fold(had, u64::max);
         let paid = repaid(&|send| send.account == debtor);
-        ensure!(paid <= 2 * had, "with {id:?}, the agency has paid {paid} cents for an account that had {had}");
+        ensure!(paid <= had + left, "with {id:?}, the agency has paid {paid} cents for an account that had {had}");
         self.oracle.compensations.insert(*id, debtor);
         self.coverage.note(Event::Compensated);
         Ok(())
