@@ -269,6 +269,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A lost database and a fresh roster signed numbers again](fresh-roster.md) |
 | | [`replace-ledger` dropped what only notaries held](replace-ledger-needs-a-quorum.md) |
 | | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
+| | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
+| | [Closing a phone cuts off those behind it](closed-relay.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [What has no cure offline](no-cure-offline.md) |

@@ -14,7 +14,7 @@
 ## Fix
 - The agency signs *terms* with each order: its clock, raised past the order before, and for a recall the uncollected cents. Blocks do not change.
 - An entry records new orders and closings, and names the last entry that did. A process follows those links before it signs.
-- The ledger tells the agency's node which orders it holds. That node signs again past a later date if its own order was given since it started, so a wrong clock does not decide.
+- The ledger tells the agency's node which orders it holds. That node signs again past a later date if its own order was given since it started, so a wrong clock does not decide (`correction_by_a_clock_that_has_gone_back…`).
 - A proposal that is still in phase 1 is withdrawn when a closing in it loses its reason. In phase 2 it may have been chosen, so a correction is `correcting` until an entry has it.
 - A new ledger key may start from an old backup, so it carries a waiting order out only once the agency's node has given it again.
 

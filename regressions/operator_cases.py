@@ -227,6 +227,32 @@ def second_process_closes_to_the_heir_that_the_agency_has_corrected(binary, trig
 
 
 @case
+def correction_by_a_clock_that_has_gone_back_is_ignored(binary, trigger):
+    """An order with a wrong heir waits. The agency's node is restored, and corrects it before it has an uplink.
+
+    With the trigger its clock is now an hour slow, so the correction has the earlier date.
+    """
+    with running(binary, "A-G old-G wrong-G right-G", off="L A G old wrong right") as mesh:
+        old, wrong, right, agency, gateway, ledger = mesh["old wrong right A G L"]
+        ledger.flags += ["--daily-closings", "0"]
+        start(ledger, agency, gateway)
+        agency.back_up()
+        agency.ready()
+        close(mesh, old, wrong)
+        mesh.cut("A-L")
+        agency.calendar_s = -3600 * trigger
+        mesh.pass_hours(0)
+        agency.restart("old")
+        close(mesh, old, right)
+        mesh.heal()
+        need(lambda: agency.call(f"closings/{old.address}")["state"] == "over-quota", "recorded order")
+        ledger.flags[ledger.flags.index("--daily-closings") + 1] = "1"
+        ledger.restart()
+        heir = need(lambda: heir_of(mesh, ledger, old), "closing")
+        return heir == "right", f"the account is closed to `{heir}`"
+
+
+@case
 def postings_prints_a_damaged_sum(binary, trigger):
     """One bit of a posting's sum flips in the first copy of a stopped ledger's database. The mirror is sound.
 

@@ -97,10 +97,13 @@ impl Plan {
         }
         for forfeit in Forfeit::all(lattice).into_iter().filter(|forfeit| is_chosen(&forfeit.send.account)) {
             if let Ok(amount) = Amount::try_from(forfeit.payable)
-                && can_be_paid(lattice, &forfeit.payee)
+                && let Some((payer, payee)) =
+                    lattice.account(&forfeit.send.account).zip(lattice.account(&forfeit.payee))
+                && let to = lattice.address(debts.forfeit_recipient(payer, payee))
+                && can_be_paid(lattice, &to)
             {
                 let purpose = Some(Box::new(Purpose::Name(forfeit_name(lattice.network(), &forfeit.send))));
-                plan.payments.push(Body::Send { to: forfeit.payee, amount, minute: MINUTE, purpose });
+                plan.payments.push(Body::Send { to, amount, minute: MINUTE, purpose });
                 plan.forfeits += forfeit.payable;
             }
         }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Address, BlockStore, Lattice};
-use kestrel_wallet::names::{AgencyPayment, sure_balance};
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Purpose, Ref};
+use kestrel_wallet::names::{AgencyPayment, PaymentName, sure_balance};
 
 use crate::books::{Books, Error};
+use crate::grants::Kind;
 use crate::spreadsheet::{self, Spreadsheet};
 
 /// The agency's final grants to one account that its phone has not claimed.
@@ -52,13 +53,13 @@ pub fn uncollected(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Acct, Uncolle
 
 /// The accounts that can be closed to get their grants back, with the cents of each.
 ///
-/// A closing takes everything. So these have done nothing since they were opened, have been paid by nobody but the agency, and
-/// not since `before`. One that has spent its grant out of reach is [compensated](crate::compensation) from what comes back.
+/// A closing takes everything. So these have done nothing since they were opened, have been paid nothing but grants, and
+/// none since `before`. One that has spent its grant out of reach is [compensated](crate::compensation) from what comes back.
 pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<Address, u64> {
     let agency = lattice.account(&lattice.network().agency_address());
     let mut in_use = BTreeSet::new();
     for at in lattice.unclaimed_sends() {
-        if Some(lattice.fields(at).account) != agency || !lattice.status(at).is_final {
+        if Some(lattice.fields(at).account) != agency || !lattice.status(at).is_final || !is_grant(lattice, at) {
             in_use.extend(AgencyPayment::at(lattice, at).map(|payment| payment.to));
         }
     }
@@ -66,6 +67,15 @@ pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<A
     accounts.retain(|account, grants| grants.latest < before && grants.cents > 0 && lattice.height(*account) == 1);
     accounts.retain(|account, _| !in_use.contains(account) && !is_kiosk(lattice, *account));
     accounts.into_iter().map(|(account, grants)| (lattice.address(account), grants.cents)).collect()
+}
+
+/// The agency's other sends are compensation, which is the payee's own money and has no date.
+fn is_grant(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
+    match lattice.purpose(send) {
+        None => true,
+        Some(Purpose::Name(name)) => Kind::Programme.includes(&PaymentName::from(name).series),
+        Some(_) => false,
+    }
 }
 
 /// Closing one would end its certificates. This reads a block, which is why it is tested last.

@@ -1,5 +1,6 @@
 //! Compensation, on lattices that are built by hand. The wallets here pay what is due, as real ones do.
 
+mod returns;
 mod written_off;
 
 use kestrel_agency::compensation::{Plan, Terms};

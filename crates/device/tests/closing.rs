@@ -173,3 +173,18 @@ fn a_thief_of_the_ledgers_key_cannot_end_anybodys_links() {
     mesh.chain(&[GATEWAY, STALL, STOLEN]);
     mesh.throughout(5, |mesh| !mesh[STALL].is_closed(&mesh.address(GATEWAY)));
 }
+
+/// See journal/closed-relay.md.
+#[test]
+#[should_panic(expected = "the heir is cut off")]
+fn a_phone_whose_only_relay_is_closed_still_reaches_the_ledger() {
+    let mut mesh = Mesh::new("LGlll");
+    close(&mut mesh);
+    mesh.cut_off(HEIR);
+    mesh.chain(&[GATEWAY, STOLEN, HEIR, STALL]);
+    mesh.wait(10);
+    let purchase = mesh.pay(HEIR, STALL, 1);
+    mesh.wait(300);
+    assert!(mesh.is_saved(HEIR, &purchase));
+    assert!(mesh.is_final(STALL, &purchase), "the heir is cut off");
+}

@@ -42,6 +42,12 @@ impl<S: BlockStore> Debts<'_, S> {
         paid
     }
 
+    /// Who is paid the forfeit of a send between these two. The bank pays a stall only what its cash-out has moved, so the
+    /// forfeit of a send to the agency goes back to its payer.
+    pub fn forfeit_recipient(&self, payer: Acct, payee: Acct) -> Acct {
+        if self.lattice.address(payee) == self.lattice.network().agency_address() { payer } else { payee }
+    }
+
     /// The part of a forced send's final forfeit that its payee has yet to get. If the agency has repaid the send
     /// before its money came, the agency keeps that money.
     pub fn payable_forfeit(&self, send: Ref) -> u64 {

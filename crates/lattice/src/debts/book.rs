@@ -246,7 +246,10 @@ impl<S: BlockStore> Debts<'_, S> {
         if forfeited == 0 {
             return 0;
         }
-        let price = Price::Name(send.to, forfeit_name(self.lattice.network(), &self.lattice.id(send.at)));
+        let price = Price::Name(
+            self.forfeit_recipient(send.account, send.to),
+            forfeit_name(self.lattice.network(), &self.lattice.id(send.at)),
+        );
         forfeited.saturating_sub(book.paid_out.get(&price).copied().unwrap_or(0))
     }
 }

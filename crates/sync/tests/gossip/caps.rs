@@ -149,3 +149,19 @@ fn two_keys_cannot_grow_the_history_once_their_account_is_closed() {
     }
     assert!(!took_all, "it took them all");
 }
+
+/// B27. Each checkpoint makes room under the cap again.
+#[test]
+#[should_panic(expected = "it took them all")]
+fn two_keys_cannot_grow_the_history_before_anybody_closes_them() {
+    let mut pair = Pair::new();
+    let (mut head, cent) = (pair.giver.open(CHEAT), pair.pay(1));
+    let mut took_all = true;
+    for _ in 0..3 {
+        head = pages(&mut pair.giver, head, MOST_UNANCHORED / 2, |_| cent.clone());
+        took_all &= fetches(&mut pair, head, 60);
+        let heads = pair.taker.lattice.propose(usize::MAX).heads;
+        pair.taker.anchor(heads);
+    }
+    assert!(!took_all, "it took them all");
+}

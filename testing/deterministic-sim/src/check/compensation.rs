@@ -87,7 +87,9 @@ impl World {
         let Some(forced) = oracle.anchors.keys().find(is_named) else {
             return Err(Violation(format!("the agency pays out a forfeit of no anchored send: {payout:?}")));
         };
-        let payee = oracle.terms(forced).map(|terms| terms.to);
+        // That of a send to the agency goes back to its payer.
+        let agency = self.fixture.network.agency_address();
+        let payee = oracle.terms(forced).map(|terms| if terms.to == agency { forced.account } else { terms.to });
         let pays_payee = matches!(payout.body, Body::Send { to, .. } if Some(to) == payee);
         ensure!(pays_payee, "the agency pays the forfeit of {forced:?} to another account");
         let blocks = oracle.chain(prev).map(|(_, block)| block).chain([payout]);
