@@ -167,6 +167,7 @@ fn spoil_no_third_party_keeps_a_witness_from_delivering_what_it_saved() {
     drop(gateway);
     let witness = light(&cluster, WITNESS, &[]);
     let [payer] = ready(&cluster, [PAYER], &[WITNESS]);
+    payer.read_code_of(&cluster.member(BYSTANDER));
     let (status, first) = payer.pay(1, cluster.addresses[BYSTANDER]);
     assert_eq!(status, 201, "{first}");
     drop(witness);

@@ -258,6 +258,7 @@ fn flood_a_witness_keeps_what_it_promised_and_has_room_for_more() {
     let saved = |node: usize| {
         let payer = light(&cluster, node, &[STALL]);
         eventually("it may sign", || payer.status()["may_sign"] == true);
+        payer.read_code_of(&cluster.member(BYSTANDER));
         let (status, payment) = payer.pay(1, cluster.addresses[BYSTANDER]);
         assert_eq!(status, 201, "{payment}");
         payment["id"].as_str().unwrap().to_owned()
