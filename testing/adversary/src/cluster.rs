@@ -248,7 +248,7 @@ impl Process {
     /// Reads a payee's printed code, so that it can pay her with nobody to ask.
     pub fn read_code_of(&self, payee: &Member) {
         let enrolment = payee.identity.enrolment.as_ref().unwrap();
-        let voucher = hex::encode(postcard::to_stdvec(&(enrolment.registrar, enrolment.voucher)).unwrap());
+        let voucher = hex::encode(postcard::to_stdvec(&(&enrolment.registrar, &enrolment.voucher)).unwrap());
         let code = json!({ "text": format!("kestrel:{}?voucher={voucher}", payee.identity.address()) });
         assert_eq!(self.call("POST /v1/request/read HTTP/1.1", &code.to_string()).1["payee_checked"], true);
     }
