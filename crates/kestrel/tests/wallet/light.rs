@@ -211,7 +211,7 @@ fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_cou
     let nodes =
         [("cheat", 1), ("far", 2), ("near", 4)].map(|(data, account)| village.light(data, account, &["net/all"]));
     nodes.iter().for_each(|node| _ = wait(node, "status", json!({ "may_sign": true })));
-    let printed_code = json!({ "text": nodes[2].get("request").1["text"] }).to_string();
+    let printed_code = json!({ "text": nodes[2].call("GET /v1/request", "").unwrap()["text"] }).to_string();
     drop(nodes);
     copy(&village.town.dir.path().join("cheat"), &village.town.dir.path().join("replay"));
     let cheat = village.light("cheat", 1, &["net/all"]);
