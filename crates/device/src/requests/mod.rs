@@ -47,6 +47,8 @@ pub struct Income {
     pub answered: Option<RequestName>,
     /// Whether it is rejected.
     pub is_rejected: bool,
+    /// Whether it makes good a rejected answer to the request.
+    pub repays_a_part: bool,
     /// Whether it reached this disk after the request was opened.
     pub is_since_opening: bool,
     /// Whether it may answer the request.
@@ -60,6 +62,8 @@ pub enum Novelty {
     New,
     /// The same, but the wallet may yet learn of a receive that another disk has signed.
     NotKnownYet,
+    /// It names the request, but came while the wallet was catching up, as a payment from before a lost disk would.
+    ForOwnerToSay,
     /// It may have come before.
     MaybeOld,
 }
@@ -91,13 +95,20 @@ impl<F: File> Requests<F> {
 impl<D: Disk> Device<D> {
     /// Opens a request, unless that has been done in this run. Says whether it has.
     pub fn open_request(&mut self, name: RequestName) -> bool {
-        if self.account.is_none() {
-            return false;
-        }
+        let Some(account) = &self.account else { return false };
         if self.requests.open.get(name).is_some_and(|opening| opening.first_number.is_some()) {
             return true;
         }
-        let written = self.requests.open.open(&mut self.cx.disk, name, self.role.view().next_number());
+        let (history, view) = (account.owner.history(), self.role.view());
+        let mut unclaimed = Vec::new();
+        for number in history.unsettled().filter(|number| history.entries()[number].direction == Direction::In) {
+            if view.listed(number).is_some_and(|payment| payment.claimed_at.is_none())
+                && self.notes.answered(&view.id_of(number)).is_none()
+            {
+                unclaimed.push(view.id_of(number).hash);
+            }
+        }
+        let written = self.requests.open.open(&mut self.cx.disk, name, view.next_number(), unclaimed);
         self.sleep.has_news |= written.is_err();
         self.cx.note_sync(written);
         false
@@ -119,13 +130,15 @@ impl<D: Disk> Device<D> {
     fn income(&self, view: &dyn View, request: RequestName, number: u32) -> Option<Income> {
         let (owner, opening) = (self.owner()?, self.requests.open.get(request)?);
         let (entry, payment) = (owner.history().entries().get(&number)?, view.listed(number)?);
-        // A repayment is for goods that she has handed over already.
-        if entry.direction != Direction::In || payment.repays.is_some() {
+        // Any other repayment is for goods that she has handed over already.
+        let repays_a_part = payment.repays.is_some_and(|repays| self.notes.answered(&repays.send) == Some(request));
+        if entry.direction != Direction::In || payment.repays.is_some() && !repays_a_part {
             return None;
         }
         let id = view.id_of(number);
         let names = self.note(&id).and_then(|note| note.request);
-        let is_since_opening = number >= opening.first_number? || opening.is_resumed && names == Some(request);
+        let is_for_resumed_request = names == Some(request) && opening.was_open_before(&id.hash);
+        let is_since_opening = number >= opening.first_number? || is_for_resumed_request;
         let is_claimed_since = self.requests.claimed.get(&id).is_some_and(|serial| *serial >= opening.serial);
         let was_claimed_before =
             payment.claimed_at.is_some() && !is_claimed_since || owner.may_have_accepted_before(view, &id);
@@ -136,13 +149,15 @@ impl<D: Disk> Device<D> {
         let needs_name = leaves_no_trace || came_while_catching_up;
         let novelty = if !is_since_opening || was_claimed_before || needs_name && names != Some(request) {
             Novelty::MaybeOld
-        } else if self.may_sign() {
-            Novelty::New
-        } else {
+        } else if !self.may_sign() {
             Novelty::NotKnownYet
+        } else if came_while_catching_up && !is_for_resumed_request {
+            Novelty::ForOwnerToSay
+        } else {
+            Novelty::New
         };
         let answered = self.notes.answered(&id);
-        Some(Income { id, cents: entry.cents, names, answered, is_rejected, is_since_opening, novelty })
+        Some(Income { id, cents: entry.cents, names, answered, is_rejected, repays_a_part, is_since_opening, novelty })
     }
 
     /// Makes a payment an answer to a request, if it is new and has answered no other. Says whether it is one now.
@@ -152,7 +167,7 @@ impl<D: Disk> Device<D> {
         }
         let number = self.role.view().number_of(send);
         let income = number.and_then(|number| self.income(&*self.role.view(), request, number));
-        let is_new = income.is_some_and(|income| income.novelty == Novelty::New);
+        let is_new = income.is_some_and(|income| matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay));
         if is_new {
             self.notes.set_answered(*send, request);
             self.sleep.has_news = true;

@@ -47,7 +47,8 @@ pub struct Arrival {
     /// The payment as in the history, except that its advice is at best `risky`. While the wallet is catching up, and
     /// cannot tell yet whether the payment is new, that is `wait`.
     pub payment: HistoryEntry,
-    /// If so, it only fails to name the request, and the owner may count it. If not, it may have bought something before.
+    /// If so, it only fails to name the request or came while the wallet was catching up, and
+    /// the owner may count it. If not, it may have bought something before.
     pub is_new: bool,
 }
 
@@ -91,7 +92,7 @@ impl Arrival {
         if payment.advice == Some(Advice::Accept) {
             payment.advice = Some(if income.novelty == Novelty::NotKnownYet { Advice::Wait } else { Advice::Risky });
         }
-        let is_new = income.novelty == Novelty::New;
+        let is_new = matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay);
         Some(Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new })
     }
 }
@@ -117,9 +118,15 @@ impl Till {
             // The history lacks a payment of this sale, so the sum is not known.
             return;
         }
+        let offered = counted.clone().map(|income| income.cents).fold(0, u64::saturating_add);
+        // A sale that was refused does not come back when its payment is repaid.
+        let is_refused =
+            self.is_reached_by(offered) && counted.clone().next_back().is_some_and(|last| last.is_rejected);
+        let is_meant =
+            |income: &Income| if income.repays_a_part { !is_refused } else { income.names == Some(self.name) };
         let worth = |income: &Income| if income.is_rejected { 0 } else { income.cents };
         let mut paid = counted.map(worth).fold(0, u64::saturating_add);
-        for income in incomes.iter().filter(|income| income.names == Some(self.name) && income.answered.is_none()) {
+        for income in incomes.iter().filter(|income| is_meant(income) && income.answered.is_none()) {
             if income.novelty == Novelty::New && !self.is_reached_by(paid) {
                 device.answer_request(self.name, &income.id);
                 paid = paid.saturating_add(worth(income));
@@ -137,7 +144,7 @@ impl Till {
             let may_be_early = Some(index) > last_sale && Some(income.cents) == self.asked;
             let may_matter = income.is_since_opening || income.names.is_some() || may_be_early;
             let is_grant = income.id.account == device.network().agency_address() && !income.is_since_opening;
-            if may_matter && income.answered.is_none() && !is_grant {
+            if may_matter && income.answered.is_none() && !is_grant && !income.repays_a_part {
                 uncounted.push(income);
             }
         }

@@ -1,0 +1,108 @@
+#!/usr/bin/env python3
+"""The till across restarts, old disks and repayments."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from rigs.cases import case, main
+from rigs.waiting import need, poll
+from rigs.world import GRANT, Json, Phone, has, running
+
+# isort: split
+# This is in bench/, which importing the rigs puts on the path.
+
+
+def till(stall: Phone, key: str, cents: int) -> Json:
+    return stall.ask(f"requests/{key}?amount={cents}", method="PUT")[1]
+
+
+def show_request(stall: Phone, payer: Phone, key: str, cents: int) -> str:
+    till(stall, key, cents)
+    text = stall.ask(f"request?key={key}&amount={cents}")[1]["text"]
+    return payer.ask("request/read", {"text": text})[1]["request"]
+
+
+def sign(payer: Phone, payee: Phone, cents: int, request: str | None = None) -> str:
+    return payer.order(payee, cents, until=(201, 202), request=request)[1]["id"]
+
+
+@case
+def restart_lets_an_old_payment_answer_a_new_request(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cheat pays a cut-off stall 5.00, dated by the day and with no note, and gets his goods. Later she shows
+    him a request, and a copy of his wallet signs a note for the same send. With the trigger her phone then restarts on
+    its own disk."""
+    with running(binary, "p-G p'-G s-G p-s p'-s") as mesh:
+        cheat, copy, stall = mesh["p p' s"]
+        mesh.cut("p-G p'-G s-G p-s p'-s")
+        mesh.pass_hours(25)
+        need(lambda: "day=" in stall.ask("request?key=probe&amount=1")[1]["text"], "offer of the day")
+        need(lambda: time.time() % 60 < 45, "start of a minute")
+        with ThreadPoolExecutor() as pool:
+            assert len(set(pool.map(lambda it: sign(it, stall, 1), (cheat, copy)))) == 1
+        old = sign(cheat, stall, 500, show_request(stall, cheat, "any", 500))
+        cheat.stop()
+        (cheat.data / f"notes-{cheat.address}.log").unlink()
+        cheat.start()
+        mesh.heal("p-s")
+        first = stall.advice(old)
+        assert (first["advice"], first["note"]) == ("accept", None), first
+        assert sign(copy, stall, 500, show_request(stall, copy, "oil", 500)) == old
+        mesh.heal("p'-s")
+        need(lambda: stall.entry(old).get("note"), "new note")
+        assert till(stall, "oil", 500)["paid"] == 0
+        if trigger:
+            stall.restart()
+        sale = poll(lambda: till(stall, "oil", 500), lambda it: it.get("advice") == "accept", 40)
+        return not sale["paid"], f"the second sale has paid {sale['paid']}, and advice {sale['advice']}"
+
+
+@case
+def repaid_part_leaves_a_sale_that_cannot_be_finished(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A customer pays 5.00 of a request for 20.00, and later the other 15.00. With the trigger the first part loses
+    to a send of her other disk, and her wallet repays it."""
+    with running(binary, "p-s p-G s-G p'-G") as mesh:
+        payer, copy, stall, gateway = mesh["p p' s G"]
+        mesh.cut("p-G s-G")
+        name = show_request(stall, payer, "rice", 2000)
+        part = payer.pay(stall, 500, request=name)
+        need(lambda: till(stall, "rice", 2000)["paid"] == 500, "first part")
+        if trigger:
+            copy.see_final(copy.pay(gateway, 30))
+        copy.kill()
+        mesh.heal()
+        stall.see_final(part)
+        has(stall, GRANT + 500)
+        payer.pay(stall, 1500, request=name)
+        has(stall, GRANT + 2000)
+        sale = poll(lambda: till(stall, "rice", 2000), lambda it: it.get("advice") == "accept", 20)
+        status, rest = payer.order(stall, 500, request=name)
+        seen = f"the stall has 2000, her till says {sale['paid']} and {sale['advice']}; more gets {rest.get('code')}"
+        return sale["advice"] is not None or status == 201, seen
+
+
+@case
+def full_stall_counts_an_old_payment_that_came_while_it_caught_up(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off full stall has served a payment with no note, and restarts. Its payer repeats his order with her new
+    request, and shows its code before she is ready. With the trigger her disk is an old one."""
+    with running(binary, "p-G fs-G p-fs w-G w-fs") as mesh:
+        cheat, stall = mesh["p fs"]
+        stall.back_up()
+        stall.ready()
+        mesh.cut("p-G fs-G w-G")
+        old = cheat.pay(stall, 500, "old")
+        assert stall.advice(old)["advice"] == "accept"
+        has(stall, GRANT + 500)
+        time.sleep(3)
+        mesh.cut("p-fs w-fs")
+        stall.restart("old" if trigger else None)
+        assert cheat.pay(stall, 500, "old", request=show_request(stall, cheat, "oil", 500)) == old
+        frames = need(lambda: cheat.call(f"history/{old}/code"), "code")["frames"]
+        stall.ask("codes", {"frames": frames})
+        mesh.heal("p-fs w-fs")
+        sale = poll(lambda: till(stall, "oil", 500), lambda it: it.get("advice") == "accept", 30)
+        return not sale["paid"], f"the second sale has paid {sale['paid']}, and advice {sale['advice']}"
+
+
+if __name__ == "__main__":
+    main()
