@@ -12,6 +12,9 @@ A kiosk still keeps its first record, and now tells the clerk. The reserve keeps
 Honest lists only grow, so their order still does not matter, unless the kiosk lost its disk between two: that looks exactly like the thief. Holding every account with two records for a decision would have let him stop all of a kiosk's grants.
 He can still date a new account back to his kiosk's last list, and so make a later household doubtful.
 
+**A test of this fix** found that a decision cleared twins which nobody had been shown, and that a household closed to a neighbour's phone was merged with it against a decision.
+A decision to pay now names one twin, which the page sends, and it keeps two accounts apart in a closing. The cases are in `regressions/decisions.py`.
+
 **Tests.** `agency/tests/register.rs` and the twelve reported cases. The shuffle has partial lists, lists from before a renewal, corrections and closings. Decisions come at a fixed point, since each is about the twins known then.
 The migration is tested on books that a973a480 wrote, against the answers that it gave.
 

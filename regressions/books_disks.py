@@ -5,6 +5,7 @@ import itertools
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rigs.cases import case, main
@@ -198,6 +199,23 @@ def lost_books_pay_a_households_second_account(binary: Path, trigger: bool) -> t
         known_at_agency(office, "newcomer")
         pay()
         return paid_by(office, "May") == 10_000, f"two households were paid {paid_by(office, 'May')}"
+
+
+@case
+def rounds_at_once_pay_an_account_and_its_heir(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Ten programmes each get a file for a closed account and one for its heir: with the trigger, at the same time."""
+    with Programme(binary) as office, ThreadPoolExecutor(2 if trigger else 1) as pool:
+        old, new = office.enrol("old"), office.enrol("new")
+        known_at_agency(office, "old", "new")
+        need(lambda: done(office, "POST closings", {"account": old, "heir": new}).json()["state"] == "closed", "close")
+
+        def pay(number: int, payee: str) -> None:
+            done(office, f"POST grants?programme={number}&skip_faults=true", f"address,cents\n{payee},50\n".encode())
+
+        for number in range(10):
+            list(pool.map(pay, (number, number), (old, new)))
+        paid = [paid_by(office, str(number)) for number in range(10)]
+        return paid == [50] * 10, f"the programmes paid one household {paid}"
 
 
 @case

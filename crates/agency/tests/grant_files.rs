@@ -271,9 +271,12 @@ fn the_books_the_title_and_each_row_must_name_one_currency() {
     assert_eq!(in_books("KES", "address,Amount (USD)\n{A},20"), [(2, Fault::ForeignCurrency)]);
     assert_eq!(in_books("KVT", "address,Amount (KVT)\n{A},20 KVT"), []);
     assert_eq!(faults("address,Amount ($),currency\n{A},50,USD\n{B},9500,LRD"), [(3, Fault::Currency(2))]);
-    for (label, own, other) in
-        [("Kshs", "KES", "USD"), ("Kenyan shillings", "KES", "UGX"), ("US Dollars", "USD", "LRD")]
-    {
+    for (label, own, other) in [
+        ("Kshs.", "KES", "USD"),
+        ("ＫＥＳ", "KES", "USD"),
+        ("Kenyan shillings", "KES", "UGX"),
+        ("US Dollars", "USD", "LRD"),
+    ] {
         let file = fill(&format!("address,amount,currency\n{{A}},20,{label}"));
         let in_books = |own| GrantFile::read(&NETWORK, "May", own, file.as_bytes()).unwrap().faults;
         assert_eq!([in_books(own), in_books(other)], [vec![], vec![(2, Fault::ForeignCurrency)]], "{label}");
@@ -285,4 +288,10 @@ fn a_reference_that_a_spreadsheet_keeps_as_text_is_the_same_reference() {
     let keys = |reference| read(&format!("address,cents,ref\n{{A}},5,{reference}")).unwrap().grants.remove(0).keys;
     assert_eq!(keys("'00101").current, keys("00101").current);
     assert_ne!(keys("101").current, keys("00101").current);
+}
+
+#[test]
+fn titles_are_read_though_their_accents_are_separate_characters() {
+    let layout = read("adresse,ce\u{301}ntimos,re\u{301}fe\u{301}rence\n{A},5,7").unwrap().layout.unwrap();
+    assert!(layout.is_in_cents && layout.reference.is_some());
 }

@@ -270,6 +270,19 @@ fn a_loser_is_not_signed_again_if_the_winning_branch_has_paid_another_of_the_hou
 }
 
 #[test]
+fn nor_if_it_has_paid_the_households_duplicate() {
+    for (original, duplicate, repeated) in [(1, 2, &[][..]), (2, 1, &[]), (1, 3, &[50])] {
+        let mut agency = Agency::new();
+        let [original, duplicate] = [original, duplicate].map(|account: usize| agency.town.heads[account].account);
+        agency.index.set_twins([(original, vec![duplicate])].into());
+        let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", "{1},50,", ""));
+        agency.pay("{2},50,", "");
+        agency.sign_losers(fork, &losers);
+        assert_eq!(agency.repeat_lost(), repeated);
+    }
+}
+
+#[test]
 fn a_loser_from_a_lost_disk_counts_as_paid_once_it_is_signed_again() {
     let mut agency = Agency::new();
     let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", "{2},20,a", ""));

@@ -1,6 +1,8 @@
 //! What only the agency and its registrars do: mint, pay grants, and enrol.
 
-use kestrel_lattice::{Block, BlockId, Body, Enrolment, PublicKey};
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Address, Block, BlockId, Body, Enrolment, PublicKey};
 use kestrel_store::{Disk, Log};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::{AgencyRecord, NamedOrder, sure_balance};
@@ -34,6 +36,13 @@ impl<D: Disk> Device<D> {
     pub fn pay_named(&mut self, orders: &[NamedOrder]) -> Result<usize, Refusal> {
         let mut orders = orders.iter().copied();
         self.sign_named(|_| orders.next())
+    }
+
+    /// See [`kestrel_wallet::names::NameIndex::set_twins`]. It lasts until the device stops.
+    pub fn set_twins(&mut self, duplicates: BTreeMap<Address, Vec<Address>>) {
+        if let Some(account) = &mut self.account {
+            account.names.set_twins(duplicates);
+        }
     }
 
     /// Signs again those of the agency's grants and mints that a fork has rejected.

@@ -77,6 +77,8 @@ pub struct NameIndex {
     lost: VecDeque<(Ref, u32)>,
     /// What those and the ones already signed again were to pay, by series and payee, and then by ordinal.
     lost_amounts: BTreeMap<(Series, Acct), BTreeMap<u32, Amount>>,
+    /// By account, the others that the agency's register takes for the same household.
+    twins: BTreeMap<Address, Vec<Address>>,
 }
 
 #[derive(Default)]
@@ -124,7 +126,7 @@ impl NameIndex {
     /// Reads what is new in the agency's chain.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, agency: Acct) {
         if self.head.is_some_and(|head| !lattice.find(&head).is_some_and(|at| lattice.is_winner(at))) {
-            *self = Self::default();
+            *self = Self { twins: std::mem::take(&mut self.twins), ..Self::default() };
         }
         let winners = lattice.winners(agency);
         for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)) {
@@ -147,6 +149,16 @@ impl NameIndex {
         }
     }
 
+    /// Takes note of each household's duplicates, so that a grant to one stands for a lost grant to another.
+    pub fn set_twins(&mut self, duplicates: BTreeMap<Address, Vec<Address>>) {
+        self.twins = duplicates.clone();
+        for (original, duplicates) in duplicates {
+            for duplicate in duplicates {
+                self.twins.entry(duplicate).or_default().push(original);
+            }
+        }
+    }
+
     /// The order that signs the next lost payment again.
     pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>, closings: &OrderedClosings) -> Option<NamedOrder> {
         while let Some(&(at, fork_seq)) = self.lost.front() {
@@ -164,7 +176,7 @@ impl NameIndex {
         None
     }
 
-    /// Whether the winning branch has, since the fork, made as many payments to a payee's succession as have been lost.
+    /// Whether the winning branch has, since the fork, made as many payments to a payee's succession and its twins as have been lost.
     fn has_paid_succession(
         &self,
         lattice: &Lattice<impl BlockStore>,
@@ -173,7 +185,11 @@ impl NameIndex {
         fork_seq: u32,
     ) -> bool {
         let Some(index) = self.series.get(&series) else { return false };
-        let others = Succession::of(lattice, closings, &lattice.address(to)).others;
+        let address = lattice.address(to);
+        let mut others = Succession::of(lattice, closings, &address).others;
+        let twins = others.iter().chain([&address]).filter_map(|account| self.twins.get(account));
+        others.extend(Vec::from_iter(twins.flatten().copied()));
+        others.remove(&address);
         let (mut lost, mut paid) = (0, 0);
         for payee in others.iter().filter_map(|other| lattice.account(other)).chain([to]) {
             let winners = index.payments.range((payee, 0)..=(payee, u32::MAX));

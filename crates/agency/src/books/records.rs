@@ -97,10 +97,14 @@ impl Books {
         Ok(db.commit()?)
     }
 
-    /// Records a person's decision that a household is to be paid, or not, in view of the twins that it has now.
+    /// Records a person's decision that a household is to be paid, or not. One to pay covers only the twin that is shown.
     pub fn decide(&self, address: &Address, is_paid: bool, time: u64) -> Result<()> {
         let household = self.household(address)?.filter(|it| it.status != Status::Replaced).ok_or(UNKNOWN)?;
-        let twins = self.statuses()?.twins_of(&household.address).join(" ");
+        let twins = if is_paid {
+            household.twin.unwrap_or_default()
+        } else {
+            self.statuses()?.twins_of(&household.address).join(" ")
+        };
         self.db.execute(
             "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
             params![household.address, time, is_paid, twins],

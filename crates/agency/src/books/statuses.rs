@@ -120,7 +120,8 @@ impl Facts {
             let host = succession.host.unwrap_or(succession.latest());
             let mut next = 0;
             while let Some(&heir) = succession.accounts.get(next) {
-                let (own, others) = earlier_phones(heir, closed_to.remove(heir.address.as_str()).unwrap_or_default());
+                let (own, others) =
+                    earlier_phones(self, heir, closed_to.remove(heir.address.as_str()).unwrap_or_default());
                 succession.accounts.extend(own);
                 unread.extend(others.into_iter().map(|other| Succession { accounts: vec![other], host: Some(host) }));
                 next += 1;
@@ -154,12 +155,19 @@ impl Facts {
 }
 
 /// Splits the accounts that are closed to an heir into its own earlier phones, and those of other households.
-fn earlier_phones<'a>(heir: &Entry, mut closed: Vec<&'a Entry>) -> (Vec<&'a Entry>, Vec<&'a Entry>) {
+fn earlier_phones<'a>(facts: &Facts, heir: &Entry, mut closed: Vec<&'a Entry>) -> (Vec<&'a Entry>, Vec<&'a Entry>) {
     let likeness = Likeness::of(&heir.details);
     let is_same_kind = |old: &&Entry| Kind::of(old) == Kind::of(heir);
+    let is_cleared = |one: &Entry, other: &Entry| {
+        let latest = facts.decisions.get(&one.address).and_then(|all| all.last());
+        latest.is_some_and(|decision| decision.is_paid && decision.twins.contains(&other.address))
+    };
+    // A person's word that they are two households outweighs any likeness, unless the heir says that it replaces a phone.
+    let is_distinct = |old: &Entry| !heir.details.lost_phone && (is_cleared(old, heir) || is_cleared(heir, old));
     closed.sort_by_key(|old| old.seniority());
-    let (mut own, mut others): (Vec<_>, Vec<_>) =
-        closed.into_iter().partition(|old| is_same_kind(old) && likeness.resembles(&Likeness::of(&old.details)));
+    let (mut own, mut others): (Vec<_>, Vec<_>) = closed
+        .into_iter()
+        .partition(|old| is_same_kind(old) && !is_distinct(old) && likeness.resembles(&Likeness::of(&old.details)));
     if own.is_empty()
         && (heir.details.lost_phone || heir.is_inherited)
         && let Some(first) = others.iter().position(is_same_kind)

@@ -1,6 +1,7 @@
 //! Which column holds what, going by the titles that offices and other platforms use.
 
 use csv::StringRecord;
+use unicode_normalization::UnicodeNormalization;
 
 use super::amounts::Unit;
 use super::names::is_invisible;
@@ -133,7 +134,7 @@ pub(super) fn named(header: &StringRecord, title: &str) -> Option<usize> {
 
 /// The words of a cell in lower case, so that `walletAddress` and `Wallet address*` are the same.
 pub(super) fn words(cell: &str) -> Vec<String> {
-    let characters = Vec::from_iter(cell.chars());
+    let characters = Vec::from_iter(cell.nfc());
     let is_one_word =
         |a: &char, b: &char| a.is_alphanumeric() && b.is_alphanumeric() && !(a.is_lowercase() && b.is_uppercase());
     let runs = characters.chunk_by(is_one_word).filter(|run| run[0].is_alphanumeric());
@@ -155,7 +156,8 @@ impl AmountTitle {
             !(next.is_alphanumeric() || next.is_whitespace() || is_invisible(next) || PUNCTUATION.contains(next))
         };
         // `words` would split these in two.
-        let title = title.replace("US$", " USD ").replace("KSh", " KES ");
+        let title =
+            String::from_iter(title.nfc()).replace("US$", " USD ").replace("KShs", "KSh").replace("KSh", " KES ");
         let (mut is_amount, mut is_cents, mut currencies) = (false, false, Vec::new());
         for word in words(&title).iter().map(String::as_str).chain(title.matches(is_sign)) {
             let is_ordinary = WORDS_LIKE_CODES.contains(&word) && !word.eq_ignore_ascii_case(own_currency);

@@ -1,6 +1,7 @@
 //! The ways in which a file names a currency: a code such as `KES`, or a sign such as `$` or `US$`.
 
 use iso_currency::Currency;
+use unicode_normalization::UnicodeNormalization;
 
 pub(super) const SIGNS: &str = "$£¥€֏؋৳៛฿₡₦₨₩₪₫₭₮₱₴₵₸₹₺₽₾﷼";
 /// What offices write in place of a code of ISO 4217.
@@ -39,6 +40,15 @@ fn is_name_of(label: &str, code: &str) -> bool {
 fn country_and_sign(label: &str) -> Option<(&str, char)> {
     let sign = label.chars().last().filter(|last| SIGNS.contains(*last))?;
     Some((label.strip_suffix(sign)?, sign))
+}
+
+/// A cell that names a currency, without full-width letters or the dot of an abbreviation.
+pub(super) fn plain(cell: &str) -> String {
+    // Normalising would spell some signs out.
+    if country_and_sign(cell).is_some() {
+        return cell.to_owned();
+    }
+    String::from_iter(cell.nfkc()).trim_end_matches('.').to_owned()
 }
 
 /// Whether a label names a currency. `own` is the code in the books, which may be a voucher's and not in ISO 4217.

@@ -230,6 +230,8 @@ impl<'a> OfficeReader<'a> {
     /// The books, the title, the column of currencies and the label beside the amount must all name one currency.
     fn check_currencies(&mut self, row: &Row, beside_amount: &str) -> Result<(), Fault> {
         let (own, in_column) = (self.sheet.own_currency, self.columns.currency.map_or("", |column| row.cell(column)));
+        let in_column = currency::plain(in_column);
+        let in_column = in_column.as_str();
         let has_other_word = !beside_amount.is_empty() && !currency::is_known(beside_amount, own);
         if has_other_word || (self.columns.unit == Unit::Whole && columns::speaks_of_cents(in_column)) {
             return Err(Fault::AmbiguousAmount);

@@ -32,7 +32,7 @@ export function household([address = ""], watch) {
     const report = /** @type {?Report} */ (await listed(path));
     if (!report) return;
     /** @param {boolean} pay */
-    const decide = (pay) => h("button.small", { onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
+    const decide = (pay) => h("button.small", { "data-twin": report.household?.twin, onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay, twin: report.household?.twin ?? "" } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
     const status = report.household?.status;
     show(who, summary(address, report), status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
     show(paid, grantList(report));

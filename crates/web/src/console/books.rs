@@ -1,5 +1,6 @@
 //! Reaching the office's books, backing them up and restoring them.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{TryStreamExt, stream};
 use kestrel_agency::books::{self, Books, Error};
-use kestrel_lattice::Network;
+use kestrel_lattice::{Address, Network};
 use kestrel_node::Options;
 use kestrel_node::api::Problem;
 use kestrel_wallet::Identity;
@@ -53,6 +54,13 @@ impl Office {
             job(&mut Books::open(&office.folder.join(books::FILE))?, &office)
         });
         done.await?.map_err(problem)
+    }
+
+    /// It blocks, and creates no books.
+    pub fn twins_if_readable(&self) -> Option<BTreeMap<Address, Vec<Address>>> {
+        let (path, _in_use) =
+            (self.folder.join(books::FILE), self.in_use.read().unwrap_or_else(PoisonError::into_inner));
+        if path.exists() { Books::open(&path).and_then(|books| books.twins()).ok() } else { None }
     }
 
     /// Whether some part of the books cannot be read, and not for a passing reason.
@@ -160,6 +168,7 @@ pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> 
     *closings = None;
     restored.await?.map_err(problem)?;
     drop(closings);
+    console.share_twins().await?;
     settings(State(console)).await
 }
 

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use kestrel_agency::PaidGrant;
-use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
+use kestrel_agency::books::{Correction, Doubtful, Error, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ struct ListedGrant {
 pub(super) struct HouseholdDecision {
     /// Whether it is to get grants.
     pay: bool,
+    /// The `twin` that the person was shown, or an empty text for none. A decision to pay is refused if it has another by now.
+    twin: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -120,6 +122,7 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
         console.handle.with(move |device| super::has_history(device).map(|()| device.closing(&kiosk).is_some()));
     let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
+    console.share_twins().await?;
     Ok(Json(imported))
 }
 
@@ -182,6 +185,7 @@ pub(super) async fn correct(
     let (address, agency) = (text.parse()?, console.agency);
     let correction = console.as_meant(address, correction).await?;
     console.office.books(move |books, _| books.correct(&address, correction, (agency, super::now()))).await?;
+    console.share_twins().await?;
     one(State(console), Path(text)).await
 }
 
@@ -189,6 +193,7 @@ pub(super) async fn correct(
 #[utoipa::path(post, path = "/v1/households/{address}/decision", operation_id = "decide_household", responses(
     (status = 200, description = "It is saved", body = HouseholdReport),
     (status = 404, description = "The register lacks that account, or it has been replaced"),
+    (status = 422, description = "It has another twin than the one that was shown"),
 ))]
 pub(super) async fn decide(
     State(console): State<Arc<Console>>,
@@ -197,7 +202,18 @@ pub(super) async fn decide(
 ) -> Result<Json<HouseholdReport>, Problem> {
     console.record_closings().await?;
     let address = text.parse()?;
-    console.office.books(move |books, _| books.decide(&address, decision.pay, super::now())).await?;
+    let decided = console.office.books(move |books, _| {
+        let twin = books.household(&address)?.and_then(|household| household.twin).unwrap_or_default();
+        if decision.pay && decision.twin.is_some_and(|shown| shown != twin) {
+            return Err(Error::Refused(
+                "twin-changed",
+                "that household now looks like another one: compare them first",
+            ));
+        }
+        books.decide(&address, decision.pay, super::now())
+    });
+    decided.await?;
+    console.share_twins().await?;
     one(State(console), Path(text)).await
 }
 
@@ -236,6 +252,12 @@ impl Console {
         Ok(())
     }
 
+    /// Tells the device of the register's duplicates, since it signs lost grants again by itself.
+    pub(super) async fn share_twins(&self) -> Result<(), Problem> {
+        let twins = self.office.books(|books, _| books.twins()).await?;
+        Ok(self.handle.with(move |device| device.set_twins(twins)).await?)
+    }
+
     async fn record_registrars(&self) -> Result<(), Problem> {
         let (mut contested, agency) = (self.office.books(|books, _| books.contested()).await?, self.agency);
         let registrars = self.handle.with(move |device| {
@@ -272,4 +294,13 @@ impl Console {
         let shown = self.checked_households([address].into()).await?.remove(&address);
         Ok(correction.without_blanks_of(&shown.map(|household| household.details).unwrap_or_default()))
     }
+}
+
+/// Does [`Console::share_twins`] before there is a runtime. If the books are damaged, their restore does it.
+pub(super) fn share_twins_at_start(console: Arc<Console>) {
+    std::thread::spawn(move || {
+        if let Some(twins) = console.office.twins_if_readable() {
+            _ = console.handle.blocking_with(move |device| device.set_twins(twins));
+        }
+    });
 }

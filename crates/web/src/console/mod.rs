@@ -131,6 +131,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
     let (console, open) = (Arc::new(console), crate::assets::index("/console", "console"));
     let mut site = Site { calls: calls.with_state(console.clone()), open, gate: None };
     if role == Role::Agency {
+        households::share_twins_at_start(console.clone());
         site.gate = Some(Box::new(|calls| calls.route_layer(middleware::from_fn_with_state(console, gate::check))));
     }
     site

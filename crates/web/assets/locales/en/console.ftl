@@ -336,6 +336,7 @@ imported = { $file }. New: { $added }, of which to decide: { $doubtful }. Known 
 doubtful = Duplicates and lost phones
 doubtful-means = These get no grant until you decide. The earlier record is paid as usual.
 no-doubtful = Nothing waits for a decision.
+problem-twin-changed = That household now looks like another one. Compare them first.
 doubt-id-number = The same ID number as an earlier record.
 doubt-phone = The same phone number as an earlier record.
 doubt-name = The same name and place as an earlier record.

@@ -336,6 +336,7 @@ imported = { $file }. Nouveaux : { $added }, dont à décider : { $doubtful }.
 doubtful = Doublons et téléphones perdus
 doubtful-means = Ils ne reçoivent aucune aide avant votre décision. La fiche la plus ancienne est payée normalement.
 no-doubtful = Rien n’attend de décision.
+problem-twin-changed = Ce ménage ressemble maintenant à un autre. Comparez-les d’abord.
 doubt-id-number = Même numéro d’identité qu’une fiche antérieure.
 doubt-phone = Même numéro de téléphone qu’une fiche antérieure.
 doubt-name = Même nom et même lieu qu’une fiche antérieure.

@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""A decision about a household covers what its maker was shown, and outlasts a closing."""
+
+import time
+from pathlib import Path
+
+from books_disks import known_at_agency
+from rigs.cases import case, main
+from rigs.console import call, carry_list, done
+from rigs.programme import NET, Programme
+from rigs.waiting import need, poll
+
+
+def register(office: Programme, key: str, kiosk: str = "kiosk", /, **details: object) -> str:
+    office.ok("key", "new", "--key", f"{key}.key")
+    applicant = {"key": office.public(key), "household": {"name": key, "members": 1} | details}
+    voucher = done(office, "POST enrolments", applicant, kiosk).json()["voucher"]
+    office.ok("key", "accept", voucher, *NET, "--key", f"{key}.key")
+    return office.address(key)
+
+
+def doubts(office: Programme) -> list[tuple[str, str]]:
+    """The pairs of names that the Households page asks about."""
+    listed = done(office, "GET households").json()["doubtful"]
+    return [(it["household"]["details"]["name"], it["twin"] and it["twin"]["details"]["name"]) for it in listed]
+
+
+def pay_register(office: Programme) -> int:
+    """Pays 50.00 a household, as the Grants page does, and returns the cents paid."""
+    file = done(office, "GET export/grants.csv?each=5000").body
+    need(lambda: office.grants(file, "May food", "--pay", "--skip-faults").returncode == 0, "round")
+    return sum(it["cents"] for it in done(office, "GET programmes").json()["programmes"])
+
+
+@case
+def decision_covers_a_twin_that_was_never_shown(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal enrols twice, with one name and place. With the trigger she gives her neighbour's phone number the second
+    time. The officer chooses "different households" whenever the page shows two different names."""
+    with Programme(binary) as office:
+        register(office, "neighbour", name="Bilal Omar", place="Hill", phone="90112233")
+        register(office, "first", name="Amal Said", place="Ford")
+        second = register(office, "second", name="Amal Said", place="Ford", phone="90112233" if trigger else "90998877")
+        known_at_agency(office, "neighbour", "first", "second")
+        carry_list(office)
+        [shown] = doubts(office)
+        if shown[0] != shown[1]:
+            done(office, f"POST households/{second}/decision", {"pay": True})
+        left, paid = doubts(office), pay_register(office)
+        return paid == 10_000, f"the page showed {shown} and then {left}, and two households got {paid}"
+
+
+@case
+def decision_covers_a_twin_that_came_after_the_page(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The page shows Amal beside a neighbour whose phone number she shares, and the officer says that they differ.
+    Another kiosk's list has Amal's first enrolment, with her ID number. With the trigger a colleague reads that list
+    in just before the click, and in the control just after it."""
+    with Programme(binary) as office:
+        office.kiosk("hill")
+        register(office, "first", "hill", name="Amal Said", id_number="42001234")
+        time.sleep(2)
+        register(office, "neighbour", name="Bilal Omar", phone="90112233")
+        second = register(office, "second", name="Amal Said", id_number="42001234", phone="90112233")
+        known_at_agency(office, "neighbour", "first", "second")
+        carry_list(office)
+        shown = doubts(office)
+        if trigger:
+            carry_list(office, "hill")
+        call(office, f"POST households/{second}/decision", {"pay": True, "twin": office.address("neighbour")})
+        carry_list(office, "hill")
+        left, paid = doubts(office), pay_register(office)
+        return paid == 10_000, f"the page showed {shown} and then {left}, and two households got {paid}"
+
+
+@case
+def household_closed_to_a_neighbours_phone_leaves_the_register(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal loses her phone, and her account is closed to Bilal's. With the trigger she had given his phone number, and
+    an officer has decided that they are different households. The officer pays every doubtful one."""
+    with Programme(binary) as office:
+        bilal = register(office, "bilal", name="Bilal Omar", id_number="111222", phone="90112233")
+        amal = register(office, "amal", name="Amal Said", id_number="333444", phone="90112233" if trigger else "")
+        known_at_agency(office, "bilal", "amal")
+        carry_list(office)
+        if doubts(office):
+            done(office, f"POST households/{amal}/decision", {"pay": True})
+        order = {"account": amal, "heir": bilal}
+        need(lambda: done(office, "POST closings", order).json()["state"] == "closed", "closing")
+        asked = poll(lambda: doubts(office), bool, 5)
+        if asked:
+            done(office, f"POST households/{amal}/decision", {"pay": True})
+        rows = done(office, "GET export/grants.csv?each=5000").rows()
+        again = call(office, f"POST households/{amal}/decision", {"pay": True})
+        seen = f"the page asks about {asked}, the round has {len(rows)} rows, and a new decision gets {again.status}"
+        return bool(asked) or len(rows) == 2, f"{seen}; it pays {pay_register(office)}"
+
+
+if __name__ == "__main__":
+    main()
