@@ -20,6 +20,9 @@
 
 `crates/ledger/tests/closing/latest_order.rs` compares random orders, replays, refills and changes of process with a naive model.
 
+An independent test of this fix found that the agency's node sent a recall again on a new link, though it held the blocks that ended it. The order overtook those blocks, and the account was closed.
+That node now sends no recall that it knows to be outdated (`agency_sends_a_recall_that_it_lists_as_in_use`).
+
 Two options were not built. Dropping the notes at a restore loses the order while the agency's node is off. Orders as blocks of the agency's chain fork when its disk is restored.
 
 ## Costs, and what remains

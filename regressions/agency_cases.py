@@ -407,6 +407,41 @@ def recall_on_a_node_that_is_behind_closes_an_account_in_use(binary, trigger):
 
 
 @case
+def agency_sends_a_recall_that_it_lists_as_in_use(binary, trigger):
+    """The agency's uplink drops just as it recalls a grant. The owner turns up at the agency and collects it, so the
+    recall is `in-use`. The uplink returns. In the control the recall is asked for after she has collected."""
+    with Programme(binary) as office:
+        uplink = rig.Link(SimpleNamespace(port=office.ports["ledger"]), delay_s=0.3)
+        uplink.up = True
+        office.stop("agency")
+        office.start("agency", "--ledger", uplink.address)
+        late = register(office, "late")
+        register(office, "neighbour")
+        office.start("neighbour", "--light", near="agency")
+        office.grant(["late", "neighbour"])
+
+        def next_recall():
+            return done(office, "POST recalls/check", {"before": int(time.time()) + 60}).json()["next"]
+
+        need(lambda: next_recall()["accounts"] == [late], "uncollected grant")
+        recall = next_recall()
+        uplink.up = False
+        if trigger:
+            done(office, "POST recalls", recall)
+        office.start("late", "--light", near="agency")
+        office.pay("neighbour", "late", 2000)
+        need(lambda: office.balance("late", at="agency") == 7000, "her money")
+        if not trigger:
+            call(office, "POST recalls", recall)
+        time.sleep(30)
+        before = office.get("agency", f"closings/{late}").get("state")
+        uplink.up = True
+        after = poll(lambda: office.get("agency", f"closings/{late}"), lambda it: it.get("forwarded") == 7000, 30)
+        seen = f"the recall was {before}, is {after.get('state')}, and took {after.get('forwarded')}"
+        return after.get("state") != "closed", seen
+
+
+@case
 def corrected_heir_is_ignored_after_a_restore(binary, trigger):
     """An order with the wrong heir waits for the ledger's quota. The agency corrects it while its uplink is down. The
     uplink returns, the page shows the right heir, and only then does the ledger's operator raise the quota.

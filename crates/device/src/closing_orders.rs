@@ -194,7 +194,7 @@ impl ClosingOrders {
             }
         }
         let unconfirmed = held.iter().filter(|it| !it.is_confirmed).map(|it| self.orders[&it.instruction.account]);
-        send_orders(cx, peer, &Vec::from_iter(unconfirmed));
+        send_orders(lattice, cx, peer, unconfirmed.collect());
     }
 
     pub fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
@@ -217,7 +217,7 @@ impl ClosingOrders {
                 continue;
             }
             link.sent_at_reset = reset;
-            send_orders(cx, peer, &self.unfulfilled(&full.lattice));
+            send_orders(&full.lattice, cx, peer, self.unfulfilled(&full.lattice));
         }
     }
 
@@ -259,7 +259,7 @@ impl ClosingOrders {
         self.keep(order);
         self.just_given.insert(account);
         for peer in self.links.keys() {
-            send_orders(cx, *peer, &[order]);
+            cx.send(*peer, Message::Closing(ClosingMessage::Orders(vec![order])));
         }
         Ok(())
     }
@@ -322,7 +322,15 @@ fn save<D: Disk>(cx: &mut Context<D>, orders: &[ClosingInstruction]) -> Result<(
     Ok(())
 }
 
-fn send_orders<D>(cx: &mut Context<D>, peer: Peer, orders: &[ClosingInstruction]) {
+/// Leaves out the recalls that no longer hold here, since one would reach the ledger ahead of the blocks that show that.
+fn send_orders<D>(
+    lattice: &Lattice<impl BlockStore>,
+    cx: &mut Context<D>,
+    peer: Peer,
+    mut orders: Vec<ClosingInstruction>,
+) {
+    let outdated = lattice.outdated_recalls(&orders);
+    orders.retain(|order| !(order.is_recall() && outdated.contains(&order.account)));
     for orders in orders.chunks(MOST_A_MESSAGE) {
         cx.send(peer, Message::Closing(ClosingMessage::Orders(orders.to_vec())));
     }
