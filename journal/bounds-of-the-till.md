@@ -17,11 +17,11 @@
 A fault test showed why not: an unclaimed payment from before a lost disk could then be counted by hand. Such a payment must now name the request.
 
 **An independent test of the fix** found three more faults, which `regressions/tills.py` keeps.
-- We had thought that a cheat gained nothing by a note for a payment that came during the catch-up. He did, with an unchanged wallet. So only the owner can count one, unless the request is from before the start.
+- We had thought that a cheat gained nothing by a note for a payment that came during the catch-up. He did in one run of eleven, with an unchanged wallet, which may have been B9 itself. To be safe, only the owner can count one, unless the request is from before the start.
 - A batched payment is unclaimed until after a restart, and so passed for new. A request now records which payments were unclaimed when it was opened.
 - The payer counted a rejected part, and the till counted neither that nor its repayment. The repayment now counts. What was recovered of a part still does not.
 
-**What remains.** A payment that is claimed in the moment before a crash, and not yet counted, may be old for all that the till knows, and is pointed out as such.
+**What remains.** A payment that is claimed before a restart, while no client asks the till, may be old for all that the till knows, and is pointed out as such.
 Over 1,024 notes that are all ahead of their payments still push out the oldest of them.
 
 **Cost.** One sync for each new request. A stall keeps about 400 bytes on disk for each listed payment with a note, where it kept at most 1,280 notes.

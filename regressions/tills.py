@@ -9,9 +9,6 @@ from rigs.cases import case, main
 from rigs.waiting import need, poll
 from rigs.world import GRANT, Json, Phone, has, running
 
-# isort: split
-# This is in bench/, which importing the rigs puts on the path.
-
 
 def till(stall: Phone, key: str, cents: int) -> Json:
     return stall.ask(f"requests/{key}?amount={cents}", method="PUT")[1]

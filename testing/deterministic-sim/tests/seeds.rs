@@ -154,7 +154,7 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
 /// B26: in a line of 25 or 29 with a lying relay, a light wallet is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(5449078041564, "long after the faults ended");
+    replay_open(5449078041564, "as lost (provisional, moving 0), and it is lost (final, moving 0)");
     replay_open(1200000040, "has balances (1449, 1383), and the ledger says (1449, 1449)");
 }
 
