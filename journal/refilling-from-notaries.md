@@ -11,7 +11,7 @@ With its notaries cut off, a ledger on an empty database answered 404 for a fina
 ## An empty database refused a later key
 After `replace-ledger`, a database from `create-ledger` was refused, since `network.json` names only the first key.
 
-**Fix.** A ledger with an empty database and another key asks the notaries for the agency's handover. **Test.** `empty_database_is_not_refilled_after_a_new_key`. It costs nothing.
+**Fix.** A ledger with an empty database and another key asks the notaries for the agency's handover. Beside a mirror it takes the mirror's. **Tests.** `empty_database_is_not_refilled_after_a_new_key` and `empty_database_beside_a_later_keys_mirror_is_refused`. It costs nothing.
 
 ## A gateway came first, and the signatures were lost
 A restored ledger got its settled blocks back from a gateway, which has no signatures for them. After 5 s it wrote those to its database too. If the notaries came sooner, their entries filled only the database. An owner on an empty disk waited for her last signature for good.

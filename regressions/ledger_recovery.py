@@ -368,6 +368,22 @@ def notaries_as_sides_drop_a_released_checkpoint(binary, trigger):
 
 
 @case
+def empty_database_beside_a_later_keys_mirror_is_refused(binary, trigger):
+    """A mirrored ledger gets an empty database from `create-ledger`. With the trigger its key is not the first."""
+    with notarised(binary, "a-G") as mesh:
+        a, gateway, ledger = mesh["a G L"]
+        if trigger:
+            name_new_key(mesh, ledger, flags=["--trust-notaries"])
+        ledger.flags += ["--mirror", mesh.folder / "mirror"]
+        ledger.restart()
+        a.see_final(a.pay(gateway, 1))
+        lose_database(mesh)
+        payment = a.pay(gateway, 2)
+        poll(lambda: ledger.process.poll() or a.payment(payment).get("final"), seconds=60)
+        return a.payment(payment).get("final"), f"the ledger's exit status is {ledger.process.poll()}"
+
+
+@case
 def missed_notary_gives_nothing_once_the_new_ledger_has_linked(binary, trigger):
     """A lost ledger is replaced from its last backup, and the operator then repeats that with a notary as the missed
     side.
