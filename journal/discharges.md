@@ -40,6 +40,16 @@ With 70% or none it judges each payee and amount, and a truthful owner answers. 
 | 500 hostile seeds from 1000 | One fails, 1087. An account is closed before it has discharged a retry, so its payee stays excused from a short send of her own. |
 | Planted `by-price` and `every-loser`, 60 seeds each | 50 and 54 fail. A directed case catches `one-for-all`. |
 
+## The deterministic simulation
+Its checks now go by the orders that clients made, and an old phone brings a second purchase as often as a retry. 2,100 fresh plain seeds passed, from 77100000 and 77200000.
+Of 1,500 with the agency, from 2305843009377100000 and 2305843009377200000, five failed:
+
+| Seed ends in | Cause |
+|---|---|
+| 100444, 100674, 200456 | The check's bound left out that accounts which end at one heir share its money. It now counts that. |
+| 100578 | The excuse for a light heir is gone, and her simulated owner did not tap, since her wallet had not heard of the flag. She now goes by the ledger's. |
+| 100486 | The agency's node hangs up on an honest peer, ten seconds after a new ledger key. That was not traced. |
+
 ## Costs
 - A payment sends one more message of about 30 bytes to its witness, who appends it to a file without a sync. Merges and uplinks carry nothing more.
 - A retried loser costs two blocks. A doubtful one costs up to three floods of the whole mesh and five of its neighbourhood, at 8 bytes a send, after each start.

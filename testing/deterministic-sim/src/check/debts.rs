@@ -85,8 +85,10 @@ impl World {
         for host in 0..self.plan.wallets {
             self.on(host, Duration::ZERO, move |world| {
                 let (address, is_light) = (world.hosts[host].address, world.plan.is_light(host));
+                // Her own wallet hears of arrears by short sends only after an hour.
+                let ledger = world.plan.wallets;
+                let needs_tap = is_light && world.hosts[ledger].process().device.flag(&address).is_some();
                 let device = &mut world.hosts[host].process().device;
-                let needs_tap = is_light && device.flag(&address).is_some();
                 let is_asked = |debt: &&Liability| match debt.kind {
                     LiabilityKind::Lost => debt.is_question(),
                     kind => needs_tap && kind == LiabilityKind::InheritedShort,
