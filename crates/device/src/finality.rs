@@ -44,7 +44,9 @@ pub(crate) struct EarlierFinality {
     inherited_root: u64,
     /// What the disk says of all that.
     recorded: Option<old_disk::Record>,
-    /// Whether she has chosen to go on with what the devices in reach know.
+    /// The guard shows that the owner has been told of what this checkpoint settled, and the disk lacked that. Otherwise zero.
+    pub guarded_root: u64,
+    /// Whether she has overruled the wait for the ledger, and so goes on with what the devices in reach know.
     pub has_overruled: bool,
     /// None while the owner may not sign.
     at_ready: Option<AtReady>,
@@ -72,23 +74,18 @@ struct AtReady {
 impl EarlierFinality {
     /// Any other device may have had its newest root from a walker, and what that settles may be weeks away.
     fn awaits_any_root(&self) -> bool {
-        self.is_old_disk && !self.has_overruled
-    }
-
-    /// The guard shows that the owner has been told of what this checkpoint settled, and the disk lacks that.
-    pub fn await_checkpoint(&mut self, number: u64) {
-        self.is_old_disk = true;
-        self.inherited_root = self.inherited_root.max(number);
+        self.is_old_disk && !self.has_overruled || self.guarded_root > 0
     }
 
     /// From now on it waits only as any other disk would.
     fn forget_old_disk(&mut self) {
         (self.is_old_disk, self.awaits_root, self.certified_root, self.inherited_root) = (false, None, 0, 0);
+        self.guarded_root = 0;
     }
 
     /// The numbers that the old ledger key signed may never count.
     pub fn follow_key_rotation(&mut self) {
-        (self.certified_root, self.claimed_root, self.inherited_root) = (0, 0, 0);
+        (self.certified_root, self.claimed_root, self.inherited_root, self.guarded_root) = (0, 0, 0, 0);
     }
 }
 
@@ -184,11 +181,11 @@ impl<D: Disk> Device<D> {
     }
 
     /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
-    /// query, or a newer one that an old disk has come by. Zero if there is neither.
+    /// query, the guard's, or a newer one that an old disk has come by. Zero if there is none.
     fn root_of_first_verdicts(&self, earlier: &EarlierFinality) -> u64 {
         let signed = self.highest_signed(earlier);
         let has_newer_root = earlier.awaits_any_root() && signed > earlier.root_at_start;
-        earlier.certified_root.max(if has_newer_root { signed } else { 0 })
+        earlier.certified_root.max(earlier.guarded_root).max(if has_newer_root { signed } else { 0 })
     }
 
     /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
@@ -236,10 +233,12 @@ impl<D: Disk> Device<D> {
     pub(crate) fn renumber_new_payments(&mut self) {
         let (first_new, is_judging_again) = (self.next_new(), self.lacks_repeated_leaf());
         let unproved = self.role.wallet().map(|wallet| wallet.unproved_finals()).unwrap_or_default();
+        let reported_root = self.role.wallet().map_or(0, |wallet| wallet.certified_root());
         if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
             earlier.at_ready = earlier.at_ready.map(|at_ready| AtReady { first_new, ..at_ready });
-            // A stand-in has had its first verdicts before it serves her.
-            (earlier.is_judging_again, earlier.has_verdicts) = (is_judging_again, !is_judging_again);
+            // A stand-in has had its first verdicts before it serves her, but perhaps from a node that is behind the guard.
+            earlier.is_judging_again = is_judging_again;
+            earlier.has_verdicts = !is_judging_again && reported_root >= earlier.guarded_root;
             earlier.unproved = unproved;
         }
     }
@@ -298,6 +297,7 @@ impl<D: Disk> Device<D> {
 
     fn highest_signed(&self, earlier: &EarlierFinality) -> u64 {
         let held = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
+        let held = held.max(earlier.guarded_root);
         if earlier.has_overruled { held } else { held.max(earlier.inherited_root) }
     }
 

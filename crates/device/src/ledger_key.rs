@@ -95,6 +95,7 @@ impl<D: Disk> Device<D> {
         if has_dropped_blocks {
             self.open_account()?;
         }
+        self.await_guarded_finality();
         links.into_iter().for_each(|(link, key)| self.restart_link(link, key));
         Ok(())
     }

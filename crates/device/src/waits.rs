@@ -84,8 +84,8 @@ impl<D: Disk> Device<D> {
         if !account.owner.overrule(&*self.role.view()) {
             return Ok(false);
         }
-        account.earlier_finality.has_overruled = true;
         if had_lost_chain || later.is_none() {
+            account.earlier_finality.has_overruled = true;
             tracing::warn!("the owner has overruled the wait for the ledger");
         } else {
             tracing::warn!(block = ?later, "the owner has overruled the wait for a later block of hers");
@@ -101,6 +101,7 @@ impl<D: Disk> Device<D> {
 
 impl<D: Disk> Device<D> {
     pub(crate) fn poll_waits(&mut self) {
+        self.restore_guarded_receives();
         self.keep_returned_blocks();
         self.restore_from_neighbours();
         self.end_overrule();

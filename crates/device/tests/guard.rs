@@ -14,7 +14,7 @@ const STALL: usize = 3;
 fn restore_with_guard(kinds: &str, damage: impl Fn(&mut Vec<u8>)) -> (Mesh, BlockId) {
     let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
     let backup = mesh.backup(PAYER);
-    mesh[PAYER].open_guard(guard.clone()).unwrap();
+    mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
     mesh.join(PAYER, STALL);
     let send = mesh.pay(PAYER, STALL, 700);
     mesh.within(5, |mesh| mesh.verdict(STALL, &send).is_some());
@@ -24,7 +24,7 @@ fn restore_with_guard(kinds: &str, damage: impl Fn(&mut Vec<u8>)) -> (Mesh, Bloc
         bytes.truncate(synced);
         damage(bytes);
     });
-    mesh[PAYER].open_guard(guard).unwrap();
+    mesh[PAYER].open_guard(guard, &[]).unwrap();
     mesh.chain(&[LEDGER, GATEWAY, PAYER]);
     mesh.wait(200);
     (mesh, send)
@@ -60,7 +60,7 @@ fn a_torn_guard_stops_nobody() {
 /// The payer's backup has her payment as provisional. She is then shown it as final, and starts again beside a cut-off stall.
 fn restart_after_finality(kinds: &str, is_restored: bool) -> (Mesh, BlockId) {
     let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
-    mesh[PAYER].open_guard(guard.clone()).unwrap();
+    mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
     mesh.join(PAYER, STALL);
     let send = mesh.pay(PAYER, STALL, 700);
     mesh.within(5, |mesh| mesh.verdict(STALL, &send).is_some());
@@ -76,7 +76,7 @@ fn restart_after_finality(kinds: &str, is_restored: bool) -> (Mesh, BlockId) {
         disk.tamper(|_, bytes, synced| bytes.truncate(synced));
     }
     mesh.start_from(PAYER, disk);
-    mesh[PAYER].open_guard(guard).unwrap();
+    mesh[PAYER].open_guard(guard, &[]).unwrap();
     mesh.join(PAYER, STALL);
     mesh.within(200, |mesh| mesh[PAYER].may_sign());
     (mesh, send)

@@ -7,7 +7,6 @@
 pub mod api;
 pub mod files;
 pub mod first_run;
-mod guard_folder;
 pub mod limit_copy;
 mod shell;
 pub mod unused_key;

@@ -25,6 +25,7 @@ mod driver;
 pub mod enrolment;
 mod error;
 mod gate;
+mod guard_folder;
 mod joining;
 mod peers;
 mod restore;

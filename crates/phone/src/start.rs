@@ -14,7 +14,7 @@ use kestrel_wallet::Identity;
 use crate::calls::limit::LimitFile;
 use crate::calls::pin::PinLock;
 use crate::restore::Returning;
-use crate::{Peers, Phone, driver, gate};
+use crate::{Peers, Phone, driver, gate, guard_folder};
 
 /// What a device starts from.
 #[derive(Clone)]
@@ -35,6 +35,9 @@ pub struct Config {
     /// The file for the addresses that have dialled this device, which should be kept with the key too. Without one, the owner signs
     /// nothing for 40 s after each restart, since a peer that rests may take so long to notice it.
     pub callers_file: Option<PathBuf>,
+    /// The folder for the guard, by which a restored data folder is noticed. No backup should have it, so Android's
+    /// `noBackupFilesDir` suits. Without one, or if it cannot be used, the guard is `DATA.guard`, beside the data folder.
+    pub guard_folder: Option<PathBuf>,
     /// Whether to run as a light wallet.
     pub light: bool,
     /// The sizes at which the protocol and the store change their ways.
@@ -54,6 +57,7 @@ impl Config {
             limit_copy: None,
             pin_file: None,
             callers_file: None,
+            guard_folder: None,
             data,
             light: true,
             sizes,
@@ -76,6 +80,9 @@ pub enum StartError {
     /// That data folder cannot be opened.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
+    /// That folder cannot be the guard's.
+    #[error("{}: the guard must be outside the data folder, or a restore would put it back too", .0.display())]
+    GuardInDataFolder(PathBuf),
     /// Links cannot be started.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
@@ -88,6 +95,7 @@ pub enum StartError {
 pub struct Recovered {
     device: Device<Folder>,
     config: Config,
+    has_guard: bool,
 }
 
 impl Recovered {
@@ -105,7 +113,7 @@ impl Recovered {
         if let Some(certificate) = certificate {
             device.certify(certificate);
         }
-        Ok(Self { device, config })
+        Ok(Self { device, config, has_guard: false })
     }
 
     /// What was recovered.
@@ -121,19 +129,22 @@ impl Recovered {
         self.device.declare_new_key()
     }
 
-    /// Keeps the id of the owner's last signed block in this folder too, so that a restored data folder is noticed.
-    ///
-    /// The folder must be one that no backup has, such as Android's `noBackupFilesDir`.
+    /// Keeps the guard in this folder in place of [`Config::guard_folder`], and fails if it cannot.
     pub fn open_guard(&mut self, folder: &std::path::Path) -> Result<(), StartError> {
-        let disk = Folder::create(folder).map_err(|error| StartError::Store(folder.into(), error))?;
-        Ok(self.device.open_guard(disk)?)
+        guard_folder::open(&mut self.device, &self.config, folder)?;
+        self.has_guard = true;
+        Ok(())
     }
 
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
-    pub fn start(self, transports: Transports) -> Result<Running, StartError> {
+    pub fn start(mut self, transports: Transports) -> Result<Running, StartError> {
+        if !self.has_guard {
+            guard_folder::open_default(&mut self.device, &self.config);
+        }
         let Self {
             device,
             config: Config { network, identity, data, limit_copy, pin_file, callers_file, sizes, clock, .. },
+            ..
         } = self;
         let owner = identity.address();
         let has_lost_folder = device.owner().is_some_and(|owner| owner.has_lost_chain());

@@ -5,6 +5,7 @@
 mod bluetooth;
 mod codes;
 mod embedding;
+mod guard_folder;
 mod joining;
 mod meeting;
 #[path = "../examples/two_phones/village.rs"]

@@ -40,6 +40,7 @@ impl<D: Disk> Device<D> {
         earlier.awaits_income.take_if(|wait| wait.is_long);
         if earlier.awaits_root.as_ref().is_some_and(|wait| wait.is_long) {
             earlier.forget_old_disk();
+            self.overrule_guarded_finality();
         }
         tracing::warn!("the owner has overruled the wait for her balance");
         self.sleep.has_news = true;

@@ -25,6 +25,7 @@ mod floor_attacks;
 mod framing;
 mod freshness;
 mod gateways;
+mod guard_waits;
 mod hamlet;
 mod history;
 mod large_proofs;

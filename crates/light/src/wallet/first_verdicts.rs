@@ -12,7 +12,7 @@ impl LightWallet {
     /// Whether a certified node has reported in this run, and has been asked for all that could settle an open payment
     /// with a number below `first_new`, or one that it calls final.
     pub fn has_first_verdicts(&self, clock: &Clock, first_new: u32) -> bool {
-        if self.certified_head().is_none() {
+        if !self.own_head.has_certified_report() {
             return false;
         }
         let is_awaited = |send: &BlockId| {

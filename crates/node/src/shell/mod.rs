@@ -115,17 +115,21 @@ impl Node {
         let limit_copy = config.key_file.as_deref().map(choose_copy).transpose()?;
         let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
         let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
+        let guard_folder = config.key_file.as_deref().map(|key| files::beside_key(key, ".guard")).transpose()?;
         let mut recovered = Recovered::open(Config {
             certificate,
             limit_copy,
             pin_file,
             callers_file,
+            guard_folder,
             light,
             sizes,
             ..Config::new(network, identity, data)
         })?;
         check(recovered.device()).map_err(Error::Refused)?;
-        crate::guard_folder::open(&mut recovered, config)?;
+        if let Some(folder) = &config.guard {
+            recovered.open_guard(folder)?;
+        }
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 

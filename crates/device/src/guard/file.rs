@@ -1,0 +1,129 @@
+//! The guard's file: one sector with a checksummed [`Record`], and then the [`Receives`] that lead up to its block.
+//!
+//! It is overwritten in place, so a full disk can still take the record. The receives need no checksum, since their hashes
+//! must end in the record's block.
+
+use std::io;
+
+use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Network};
+use kestrel_store::{Disk, File};
+use kestrel_wallet::View;
+use serde::{Deserialize, Serialize};
+
+const RECORD_BYTES: usize = 512;
+/// Bounds what is written for each block that the owner signs.
+const MOST_RECEIVES: usize = 256;
+
+/// The name of an owner's file in a guard's folder.
+pub fn guard_file(owner: &Address) -> String {
+    format!("guard-{owner}")
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// The last block that the owner has signed.
+    pub block: Option<BlockId>,
+    pub finality: Finality,
+    /// A digest of the files in the guard's other folders, as they were last merged into this one. Nothing writes to
+    /// those, so merging them again would undo an overrule.
+    pub merged: Hash,
+}
+
+/// How far a device knew the ledger's checkpoints. A later ledger key counts for more than any number.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Finality {
+    /// The serial number of the last rotation of the ledger's key.
+    pub key_rotation: Option<u64>,
+    pub checkpoint: u64,
+}
+
+/// The unanchored receives at the end of the owner's chain. A receive is determined by its parent and its send.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Receives {
+    parent: Option<BlockId>,
+    sends: Vec<BlockId>,
+}
+
+impl Receives {
+    pub fn ending_in(view: &dyn View, last: BlockId) -> Self {
+        let (mut parent, mut sends) = (last, Vec::new());
+        while sends.len() < MOST_RECEIVES
+            && let Some(block) = view.unanchored(&parent)
+            && let (Some(send), Some(prev)) = (block.source_id(), block.prev_id())
+        {
+            sends.push(send);
+            parent = prev;
+        }
+        sends.reverse();
+        Self { parent: Some(parent), sends }
+    }
+
+    /// The blocks that lead from `head` to `last`, or none if these do not.
+    pub fn between(&self, network: &Network, head: BlockId, last: BlockId) -> Vec<Block> {
+        let Some(mut id) = self.parent else { return Vec::new() };
+        if u64::from(id.seq) + self.sends.len() as u64 != u64::from(last.seq) {
+            return Vec::new();
+        }
+        let mut blocks = Vec::new();
+        for &source in &self.sends {
+            let block = Block::after(&id, Body::Receive { source });
+            let follows_head = id == head || !blocks.is_empty();
+            id = network.id(&block);
+            if follows_head {
+                blocks.push(block);
+            }
+        }
+        if id == last { blocks } else { Vec::new() }
+    }
+}
+
+/// None for a file that is empty, torn or of another network.
+pub(super) fn decode(network: &Network, bytes: &[u8]) -> Option<(Record, Receives)> {
+    let (sector, receives) = bytes.split_at_checked(RECORD_BYTES)?;
+    let (checksum, record) = sector.split_first_chunk()?;
+    if network.subject(record) != Hash(*checksum) {
+        return None;
+    }
+    Some((postcard::from_bytes(record).ok()?, postcard::from_bytes(receives).unwrap_or_default()))
+}
+
+pub(super) struct GuardFile<D> {
+    disk: D,
+    name: String,
+    len: usize,
+}
+
+impl<D: Disk> GuardFile<D> {
+    /// Also returns its content.
+    pub fn open(mut disk: D, owner: &Address) -> io::Result<(Self, Vec<u8>)> {
+        let name = guard_file(owner);
+        let bytes = disk.open(&name)?.bytes().to_vec();
+        Ok((Self { disk, name, len: bytes.len() }, bytes))
+    }
+
+    /// Writes durably. With no `receives`, those in the file stay.
+    pub fn write(&mut self, network: &Network, record: &Record, receives: Option<&Receives>) -> io::Result<()> {
+        let mut bytes = vec![0; RECORD_BYTES];
+        let (checksum, body) = bytes.split_at_mut(size_of::<Hash>());
+        postcard::to_slice(record, body).expect("a record is far smaller than a sector");
+        checksum.copy_from_slice(&network.subject(body).0);
+        self.grow_to(RECORD_BYTES)?;
+        if let Some(receives) = receives {
+            bytes.extend(postcard::to_allocvec(receives).expect("a vector has room"));
+            if self.grow_to(bytes.len()).is_err() {
+                bytes.truncate(RECORD_BYTES);
+            }
+        }
+        self.disk.overwrite(&self.name, 0, &bytes)
+    }
+
+    fn grow_to(&mut self, len: usize) -> io::Result<()> {
+        if len > self.len {
+            let mut file = self.disk.open(&self.name)?;
+            file.append(&vec![0; len.next_power_of_two().saturating_sub(file.bytes().len())])?;
+            file.sync()?;
+            self.len = file.bytes().len();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! The guard: the owner's last signed block and the finality that she has been shown, kept outside the data folder.
+//!
+//! A restored data folder looks like any other. If the guard names a block that the folder lacks, the owner waits for that
+//! block and does not fork. If it names a later checkpoint, no earlier payment is shown as provisional until the device has
+//! caught up. A guard that is missing, torn or old itself shows nothing, so it never shortens a wait.
+//!
+//! Unless the device is waiting for it, the guard follows the data folder, also downwards. So a plain restart adds no wait.
+
+mod file;
+
+use std::io;
+
+use kestrel_lattice::{BlockId, Network, Run};
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+use kestrel_wallet::{LogEntry, Readiness, RunSource};
+
+pub use self::file::guard_file;
+use self::file::{Finality, GuardFile, Receives, Record};
+use crate::Device;
+
+pub(crate) struct Guard<D> {
+    file: GuardFile<D>,
+    record: Record,
+    receives: Receives,
+    /// The record that the file is known to have. None after a failed write.
+    written: Option<Record>,
+    /// The last block of the wallet log that has been compared with the record's.
+    logged: Option<BlockId>,
+    /// Whether the data folder has been behind the record's finality since the start, and the owner has not overruled that.
+    is_ahead: bool,
+}
+
+impl Finality {
+    fn at(network: &Network, checkpoint: u64) -> Self {
+        let handover = network.handover().and_then(|carrier| carrier.handover.as_ref());
+        Self { key_rotation: handover.map(|handover| handover.serial), checkpoint }
+    }
+
+    /// The checkpoint that settles as much under the ledger key that this network knows.
+    fn checkpoint_in(self, network: &Network) -> u64 {
+        let known = Self::at(network, 0).key_rotation;
+        if self.key_rotation > known {
+            return u64::MAX;
+        }
+        match network.successors().last() {
+            // A new key may never reach the old one's numbers, but it repeats what they settled.
+            Some(key) if self.key_rotation < known && self.checkpoint > key.after => key.repeats_to.max(key.after),
+            _ => self.checkpoint,
+        }
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Keeps the guard on this disk from now on, and waits for whatever it shows the data folder to lack. `others` are the
+    /// contents of [`guard_file`] wherever else earlier runs may have kept it. Call this before any link comes up.
+    pub fn open_guard(&mut self, disk: D, others: &[Vec<u8>]) -> io::Result<()> {
+        let Some(owner) = self.owner() else { return Ok(()) };
+        let (network, logged) = (self.role.network().clone(), owner.last_logged());
+        let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
+        let (mut record, mut receives) = merge(&network, &bytes, others);
+        // The last run may have stopped between writing the wallet log and the guard.
+        if let Some(logged) = logged
+            && self.is_logged_after(logged, record.block)?
+        {
+            (record.block, receives) = (Some(logged), Receives::ending_in(&*self.role.view(), logged));
+        }
+        file.write(&network, &record, Some(&receives))?;
+
+        if let (Some(block), Some(account)) = (record.block, &mut self.account)
+            && record.block != logged
+        {
+            account.owner.note_certified_block(&*self.role.view(), block);
+        }
+        let is_ahead = record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
+        self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead });
+        self.await_guarded_finality();
+        Ok(())
+    }
+
+    /// Whether the wallet log's last block is a later one than the guard's.
+    fn is_logged_after(&mut self, logged: BlockId, guarded: Option<BlockId>) -> io::Result<bool> {
+        let Some(guarded) = guarded else { return Ok(true) };
+        if guarded == logged || guarded.seq < logged.seq {
+            return Ok(guarded != logged);
+        }
+        // After a branch of hers has lost, she goes on from a lower sequence number.
+        let (entries, network) = (self.read_wallet_log()?, self.role.network());
+        Ok(entries.iter().any(|entry| matches!(entry, LogEntry::Signed { block, .. } if network.id(block) == guarded)))
+    }
+
+    /// Begins the wait for the guard's checkpoint, if the data folder lacks that. Call it again after a new ledger key.
+    pub(crate) fn await_guarded_finality(&mut self) {
+        if let (Some(guard), Some(account)) = (&self.guard, &mut self.account)
+            && guard.is_ahead
+        {
+            account.earlier_finality.guarded_root = guard.record.finality.checkpoint_in(self.role.network());
+        }
+    }
+
+    /// The owner has chosen not to wait for the guard's checkpoint. The next flush takes that back to the data folder's.
+    pub(crate) fn overrule_guarded_finality(&mut self) {
+        if let Some(guard) = &mut self.guard {
+            guard.is_ahead = false;
+        }
+    }
+
+    /// Signs again the receives that only the guard knows of. They are the very same blocks, so that is no fork.
+    ///
+    /// It waits until she has compared her chain, since her key may have gone on from the same parent on another phone.
+    pub(crate) fn restore_guarded_receives(&mut self) {
+        let (Some(guard), Some(later)) = (&self.guard, self.owner().and_then(|owner| owner.later_block())) else {
+            return;
+        };
+        let (Some(Readiness::MissingBlocks), Some(head)) = (self.readiness(), self.role.view().head()) else { return };
+        let blocks = guard.receives.between(self.role.network(), head, later);
+        if blocks.is_empty() {
+            return;
+        }
+        for block in blocks {
+            let signature = self.cx.identity.key.sign_block(&self.role.network().id(&block));
+            // Like any block that comes back, it shows that the disk is old, and its send may be missing.
+            self.role.insert_own_run(&self.cx, &Run::of_block(block, signature), RunSource::Neighbour);
+        }
+        self.role.finish_inserting(None);
+        if self.role.view().holds(&later) {
+            tracing::info!(block = ?later, "the owner's last receives have been restored from the guard");
+            self.poll_earlier_finality();
+            self.sleep.has_news = true;
+            self.cx.clock.wake_after(Timer::NextSlice);
+        }
+    }
+
+    /// Records the last block in the wallet log, which is durable by then. Call it before that block leaves.
+    pub(crate) fn update_guard(&mut self) {
+        if self.guard.is_none() || self.cx.failure.is_some() {
+            return;
+        }
+        let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), self.checkpoint_in_folder());
+        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
+        if let Some(block) = logged
+            && guard.logged != logged
+        {
+            (guard.logged, guard.record.block) = (logged, logged);
+            guard.receives = Receives::ending_in(&*self.role.view(), block);
+        }
+        guard.save(network);
+
+        let is_beyond_folder = guard.record.finality.checkpoint_in(network) > in_folder;
+        guard.is_ahead &= is_beyond_folder;
+        // An overrule, a new ledger key or the end of a stand-in has left the folder behind, and it is no old one.
+        if is_beyond_folder && !guard.is_ahead {
+            self.keep_final();
+        }
+    }
+
+    /// Records the device's finality, which is durable by then. Call it before a client is told of it.
+    pub(crate) fn guard_finality(&mut self) {
+        let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
+        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
+        let guarded = guard.record.finality.checkpoint_in(network);
+        if guarded < shown || guarded > in_folder && !guard.is_ahead {
+            guard.record.finality = Finality::at(network, shown);
+            guard.save(network);
+        }
+    }
+
+    /// The last checkpoint on which an answer of this role can rest.
+    fn checkpoint_shown(&self) -> u64 {
+        let counted = self.full().map_or(0, |full| full.lattice.last_checkpoint().0);
+        let light = self.role.light().or_else(|| self.full()?.serving_stand_in());
+        counted.max(light.map_or(0, |light| light.root_of_finality))
+    }
+
+    /// The last checkpoint that the data folder knows of, in the log of either role or of a stand-in.
+    fn checkpoint_in_folder(&self) -> u64 {
+        let root = self.role.wallet().and_then(|wallet| wallet.root()).map_or(0, |root| root.number);
+        self.checkpoint_shown().max(root).max(self.role.other_role().awaited(self.role.network()))
+    }
+}
+
+impl<D: Disk> Guard<D> {
+    /// Brings the file up to date. A guard that cannot be written stops no trade, and each flush tries again.
+    fn save(&mut self, network: &Network) {
+        if self.written == Some(self.record) {
+            return;
+        }
+        let has_receives = self.written.is_some_and(|written| written.block == self.record.block);
+        let result = self.file.write(network, &self.record, if has_receives { None } else { Some(&self.receives) });
+        if let (Err(error), Some(_)) = (&result, self.written) {
+            tracing::warn!("cannot write the guard, so a restored data folder may go unnoticed: {error}");
+        }
+        self.written = if result.is_ok() { Some(self.record) } else { None };
+    }
+}
+
+/// The latest of what a guard's own file and its other ones say.
+fn merge(network: &Network, own: &[u8], others: &[Vec<u8>]) -> (Record, Receives) {
+    let (mut record, mut receives) = file::decode(network, own).unwrap_or_default();
+    let digest = network.subject(&others.concat());
+    if record.merged == digest {
+        return (record, receives);
+    }
+    record.merged = digest;
+    for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, bytes)) {
+        record.finality = record.finality.max(other.finality);
+        if other.block > record.block {
+            (record.block, receives) = (other.block, other_receives);
+        }
+    }
+    (record, receives)
+}
