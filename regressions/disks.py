@@ -27,6 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
+import guards
 import notaries  # noqa: E402
 import rig
 from printed_codes import printed_code
@@ -152,7 +153,7 @@ class Phone(rig.Node):
         with open(f"{self.data}.log", "a") as log:
             # It inherits that SIGXFSZ is ignored, so a limit on the size of its files is a full disk to it.
             env = {**os.environ, **(env or {})}
-            rig.lose_guard(command)
+            guards.before_start(command)
             command += notaries.provide(command)
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, restore_signals=False)
         rig.wait_for(lambda: self.status() or self.process.poll() is not None, 60, "start")

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import notaries
+import guards
 import rig
 from rigs.waiting import poll
 
@@ -86,7 +87,7 @@ class Programme:
             words += ["--ledger", self.at("ledger")]
         if near:
             words += ["--peer", self.at(near)]
-        rig.lose_guard(words, self.dir)
+        guards.before_start(words, self.dir)
         with open(self.dir / f"{name}.log", "a") as log:
             process = subprocess.Popen(words, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.processes[name] = process
@@ -98,11 +99,13 @@ class Programme:
             self.processes[name].terminate()
         for name in names:
             self.processes.pop(name).wait()
+            guards.note_stop(self.dir / name)
 
     def kill(self, *names: str) -> None:
         for name in names:
             self.processes[name].kill()
             self.processes.pop(name).wait()
+            guards.note_stop(self.dir / name)
 
     def get(self, name: str, path: str) -> Any:
         """The JSON of a 2xx answer, or {}. A path with no leading slash is below /v1/."""
