@@ -179,6 +179,7 @@ kinds! {
     OwnerCleared: "honest owners who forked, and ended in good standing",
     DebtorFlagged: "accounts that ended flagged for an unpaid purchase",
     Outlived: "saved payments settled after the payer's disk lost them",
+    GuardNamedBlock: "starts at which only the guard knew of a block that the disk lacked",
     ForkOnOldDisk: "allowed: forks on an old or damaged disk, while all who held the forgotten block were out of reach",
     ForkOnEmptyDisk: "allowed: forks on a wiped disk, of a block that the ledger lacked and whose holders were out of reach",
     ForkJustInReach: "allowed: forks in the seconds after a holder of the forgotten block came into reach",
@@ -217,7 +218,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 24] = [
+const RARE: [Event; 25] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -240,6 +241,8 @@ const RARE: [Event; 24] = [
     Event::GoneWithLyingWitness,
     // Only the seeds of `tests/agency.rs` have this.
     Event::Compensated,
+    // Only the seeds of `tests/guards.rs` have this.
+    Event::GuardNamedBlock,
     // Only the seeds of `tests/days.rs` have these.
     Event::DatedByDay,
     Event::Batched,

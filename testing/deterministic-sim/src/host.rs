@@ -10,7 +10,7 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{Heard, LightHistory, Memory, Observed};
+use crate::check::{Guard, Heard, LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -24,6 +24,7 @@ pub struct Host {
     pub key: PublicKey,
     pub address: Address,
     pub disk: MemoryDisk,
+    pub guard: Guard,
     /// Old copies of the disk, each with its `lost_proofs`.
     pub backups: Vec<(MemoryDisk, BTreeSet<BlockId>)>,
     /// The archived blocks on this disk whose checkpoints a flipped bit has taken.
@@ -90,6 +91,7 @@ impl Host {
             address: identity.address(),
             identity,
             disk: MemoryDisk::default(),
+            guard: Guard::default(),
             backups: Vec::new(),
             lost_proofs: BTreeSet::new(),
             process: None,
@@ -156,8 +158,11 @@ impl World {
         }
         let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
         let open = if self.plan.runs_light_wallet(host) { Device::open_light } else { Device::open };
-        let opened = open(disk.clone(), &network, identity.clone(), self.random.bytes());
-        if disk.has_failed() {
+        let mut opened = open(disk.clone(), &network, identity.clone(), self.random.bytes());
+        if let Ok(device) = &mut opened {
+            self.open_guard(host, device);
+        }
+        if self.hosts[host].disk.has_failed() {
             self.coverage.note(Event::CrashInRecovery);
             return self.crash(host);
         }

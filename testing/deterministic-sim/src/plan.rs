@@ -14,6 +14,8 @@ use crate::scenes::Scene;
 pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
 /// In these, if there is a cheat, one full node is the agency's, and compensates.
 pub const AGENCY_SEEDS: std::ops::Range<u64> = 1 << 61..1 << 62;
+/// In these, most wallets keep a guard, and more come back on an empty or old disk.
+pub const GUARD_SEEDS: std::ops::Range<u64> = 1 << 57..1 << 58;
 /// In these, wallets soon offer the day and so claim in batches, and small bundles go in slices.
 const BATCH_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// These have more payments too, since few of a usual seed's reach a payee who is cut off.
@@ -91,6 +93,8 @@ pub struct Plan {
     pub scene: Option<Scene>,
     /// The full wallet that has the agency's key.
     pub agency_node: Option<usize>,
+    /// The wallets that keep a guard.
+    pub guarded: Vec<usize>,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -136,6 +140,10 @@ impl Plan {
             plan.agency_node = Some(rare.below(plan.wallets - plan.light_wallets));
             (plan.agency_cheats, plan.closings) = (false, rare.within(3..=6));
             plan.fault_phase += Duration::from_secs(15);
+        }
+        if GUARD_SEEDS.contains(&seed) {
+            plan.guarded = (0..plan.wallets).filter(|_| rare.percent(75)).collect();
+            plan.returns += rare.within(1..=4);
         }
         if BATCH_SEEDS.contains(&seed) {
             plan.config.offer_day_after = rare.millis(0..=4000);
@@ -237,6 +245,7 @@ impl Plan {
             certified_liar: None,
             scene: None,
             agency_node: None,
+            guarded: Vec::new(),
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -3,5 +3,6 @@
 
 mod agency;
 mod days;
+mod guards;
 mod notaries;
 mod seeds;

@@ -233,11 +233,14 @@ impl World {
 
     /// An owner has taken on herself the risk that her wallet was waiting to rule out. `later` is the block that it lacked.
     pub fn note_overruled(&mut self, host: usize, was_awaiting_ledger: bool, later: Option<BlockId>) {
-        let Host { memory, process, .. } = &mut self.hosts[host];
+        let Host { memory, process, guard, .. } = &mut self.hosts[host];
         if was_awaiting_ledger {
             memory.wiped = None;
         } else {
             memory.abandoned = later;
+            if later.is_some() {
+                guard.signed.clear();
+            }
             memory.proved.clear();
             process.as_mut().expect("it is running").observed.contacts.named.clear();
         }
