@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-import notaries
 import guards
+import notaries
 import rig
 from rigs.waiting import poll
 

@@ -13,6 +13,8 @@ use kestrel_node::files::{self, KeyFile};
 use kestrel_wallet::{Credential, Identity};
 use serde_json::{Value, json};
 
+use crate::guards::NodeRun;
+
 /// Enough for the largest aggregate.
 const PEOPLE: usize = 140;
 /// Accounts up to this one have key files.
@@ -39,6 +41,7 @@ pub struct Process {
     pub address: String,
     /// Its data folder.
     pub data: PathBuf,
+    _run: Option<NodeRun>,
 }
 
 /// An enrolled key, which can authenticate links.
@@ -167,7 +170,7 @@ impl Cluster {
         let mut line = format!("{limit} exec \"$0\" {role} --network network.json --key keys/{name}.key --data {name}");
         line += &format!(" --listen {address} --api {address} {flags}");
         line.extend(dials.iter().map(|to| format!(" --{} {}", if *to == 0 { "ledger" } else { "peer" }, place(*to))));
-        lose_guard(&net, line.split_whitespace());
+        let run = NodeRun::begin(&net, &Vec::from_iter(line.split_whitespace()));
         if node == 0 {
             crate::notaries::appoint(&self.binary, &net);
         }
@@ -181,7 +184,7 @@ impl Cluster {
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log);
-        let process = Process { child: command.spawn().unwrap(), address, data };
+        let process = Process { child: command.spawn().unwrap(), address, data, _run: run };
         eventually("a node starts", || TcpStream::connect(&process.address).is_ok());
         process
     }
@@ -196,16 +199,6 @@ impl Drop for Cluster {
 /// A loopback address that no other test has, so that none can take a port while its node is down.
 pub fn own_host() -> Ipv4Addr {
     Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
-}
-
-/// Deletes the default guard of the node that these arguments start, as the worst restore would. A guard would hide every
-/// other defence against an old disk.
-pub fn lose_guard<'a>(folder: &Path, arguments: impl Iterator<Item = &'a str>) {
-    for pair in Vec::from_iter(arguments).windows(2) {
-        if let ["--key" | "--data", path] = pair {
-            _ = fs::remove_dir_all(folder.join(format!("{path}.guard")));
-        }
-    }
 }
 
 /// If this thread's test is failing, prints the end of each log file in a folder.

@@ -21,6 +21,7 @@ pub mod drip;
 pub mod flood;
 pub mod flood_test;
 pub mod fuzz_targets;
+pub mod guards;
 mod input;
 pub mod known_bugs;
 pub mod notaries;

@@ -5,7 +5,7 @@ use kestrel_lattice::BlockId;
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_wallet::Readiness;
 
-use super::catching_up::hold_up_download;
+use super::catching_up::new_node;
 use super::ledger_key::replace_ledger_with_repeats;
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -170,11 +170,11 @@ fn a_change_of_role_leaves_the_wait_for_the_guards_checkpoint() {
 
 #[test]
 fn what_a_stand_in_has_shown_as_final_is_guarded() {
-    let (mut mesh, guard) = guarded("LGFF");
-    hold_up_download(&mut mesh);
+    let (mut mesh, guard) = (new_node("LGFl"), MemoryDisk::default());
+    mesh[OWNER].open_guard(guard.clone(), &[]).unwrap();
+    mesh.cut_off(GATEWAY);
     let (send, backup) = back_up_before_finality(&mut mesh);
     assert!(mesh[OWNER].has_stand_in());
-    mesh.stop_meddling();
     start(&mut mesh, backup, &guard);
     mesh.join(OWNER, STALL);
     assert_withheld(&mut mesh, &send);

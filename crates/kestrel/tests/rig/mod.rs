@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub use kestrel_adversary::cluster::own_host;
+use kestrel_adversary::guards::NodeRun;
 use serde_json::Value;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
@@ -46,15 +47,15 @@ impl Drop for Folder {
 }
 
 /// A process, which is killed when this is dropped.
-pub struct Process(pub Child);
+pub struct Process(pub Child, #[expect(dead_code, reason = "it acts when dropped")] Option<NodeRun>);
 
 impl Process {
     pub fn start(command: &mut Command) -> Self {
         let arguments = command.get_args().filter_map(|argument| argument.to_str()).flat_map(str::split_whitespace);
         let (arguments, folder) = (Vec::from_iter(arguments), command.get_current_dir().unwrap_or(Path::new("")));
-        kestrel_adversary::cluster::lose_guard(folder, arguments.iter().copied());
+        let run = NodeRun::begin(folder, &arguments);
         kestrel_adversary::notaries::provide(Path::new(BINARY), folder, &arguments);
-        Self(command.spawn().unwrap())
+        Self(command.spawn().unwrap(), run)
     }
 }
 
