@@ -21,10 +21,8 @@ A wait is better than a rejected payment.
 
 **A wrong first version** chose the folder, let go of its lock, and opened it later. Of two nodes that started together on one key file, one then exited. The node now keeps the first folder that opens.
 
-**What remains.** An independent reading, with no run, left these leads: a change of role or a new ledger key ends the wait for finality, only one of the two folders is read,
-and the rigs delete the guard on plain restarts too, so older cases cannot show a needless wait.
- A guard that goes back with the disk shows nothing. A light wallet whose backup already had the state root, and lacked only the proof under it, is not noticed either.
-The library's hosts must still call `Recovered::open_guard`.
+**What remains.** A guard that goes back with the disk shows nothing. A light wallet whose backup already had the state root, and lacked only the proof under it, is not noticed either.
 
 **Tests.** `default_guard_keeps_a_wiped_wallets_saved_payment`, `default_guard_keeps_an_old_full_phones_saved_payment`, `restored_agency_loses_no_grant`, and `device/tests/guard.rs`.
-A guard would hide every other defence against an old disk, so the rigs and the simulator delete it, unless a case sets `keeps_guard`. Their old disks are as hard as before.
+A guard would hide every other defence against an old disk, so the rigs delete it whenever the data folder was touched while the node was down, unless a case sets `keeps_guard`.
+At first they deleted it at every start, which hid [four](guard-behind-the-wallet-log.md) [bugs](guard-overrules.md). `bench/history.py --keep-guard` keeps it through every fault, and so do the deterministic simulation's `GUARD_SEEDS`.

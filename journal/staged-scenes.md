@@ -73,6 +73,6 @@ There were 38,300 plain seeds, 18,550 with batches, 9,275 busy ones, 9,250 of no
 | 91005322 | In a slow line of 27 with no liar, a wallet is still fetching leaves after 300 s. |
 | 90780622, 90010061, 90783656 | A wallet waits for income that never comes, and answers no look-up. It offers an overrule, which the simulation's owner never takes. The third was not traced. |
 | 90005905 | A link lost only the message with a new ledger key, which no real link can, and a node hung up. |
-| 2002017223 | Just after an equivocation a neighbour named a forgotten block with no proof, and its owner left and forked. We did not find why there was no proof. |
+| 2002017223 | Just after an equivocation a neighbour named a forgotten block with no proof, and its owner left and forked. The neighbour had the block from a bundle, with no signature, and a new ledger key had voided the checkpoint that anchored it. To believe that checkpoint would let a thief of the old key stop any wallet. |
 | 2305843009219711397, 2305843009219721882 | The agency does not repay a closed account's lost send. They were not traced. In the second the send was signed after the close. |
 | 91032558 | A solvent owner, several of whose sends had been forced, stays flagged as in arrears. It was not traced. |
