@@ -101,12 +101,19 @@ describe("lost records", { concurrency: AT_ONCE }, () => {
       const { rig, gateway, stall, resident } = await market(t, flags);
       const purse = await rig.open(resident.link);
       await payAndLoseTheAnswer(purse, stall, 400);
+      rig.handsOverTokens = false;
+      const reopen = async () => {
+        await sees(purse, "#notices", "This page is locked");
+        await purse.goto(resident.link);
+      };
       await resident.stop("SIGKILL");
       await resident.start();
+      await reopen();
       await sees(purse, "#notices", "You cannot pay yet");
       await shot(purse, "retry-while-waiting");
       await resident.stop();
       await resident.start([gateway]);
+      await reopen();
       await purse.locator("button.sign").tap();
       await sees(purse, ".banner", "Already paid");
       assert.equal((await paymentsMade(resident)).length, 1);

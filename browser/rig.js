@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -29,6 +29,10 @@ export class Rig {
   errors = [];
   /** The processes of the ledger's notaries. */
   notaries = [];
+  /** Whether the open pages of a node that restarts are given its new token, so that a test can go on with them. */
+  handsOverTokens = true;
+  /** By key file, the data folders that it has had. */
+  foldersOfKey = {};
   #processes = [];
   #logs = [];
   #browser;
@@ -121,6 +125,17 @@ export class Rig {
     await page.goto(link);
     return page;
   }
+
+  async handOverToken(node) {
+    if (!this.handsOverTokens) return;
+    const pages = ((await this.#browser)?.contexts() ?? []).flatMap((context) => context.pages());
+    for (const page of pages.filter((page) => page.url().startsWith(`http://${node.at}/`))) {
+      await page.evaluate((token) => {
+        sessionStorage.setItem("token", token);
+        sessionStorage.removeItem("locked-at");
+      }, node.token);
+    }
+  }
 }
 
 /** A port on a loopback address of its own, so that no other test can have it. */
@@ -131,6 +146,7 @@ function ownAddress() {
 /** A phone or a ledger. */
 export class Node {
   at = ownAddress();
+  #asStopped = null;
 
   constructor(rig, command, data) {
     Object.assign(this, { rig, command, data, isLedger: command.startsWith("ledger") });
@@ -139,6 +155,7 @@ export class Node {
   async start(peers = []) {
     this.spawn(peers);
     this.address = (await until(() => this.call("status"))).address;
+    await this.rig.handOverToken(this);
     return this;
   }
 
@@ -146,15 +163,30 @@ export class Node {
   spawn(peers) {
     if (this.isLedger) this.rig.provideNotaries();
     const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
-    // The worst restore takes the guard back with the data folder.
-    for (const beside of [this.command.match(/--key (\S+)/)[1], this.data]) {
-      rmSync(join(this.rig.dir, `${beside}.guard`), { recursive: true, force: true, maxRetries: 3 });
-    }
+    this.#loseGuardUnlessRestarted();
     this.process = this.rig.spawn(`${this.command} --data ${this.data} --listen ${this.at} --api ${this.at}${dial}`);
   }
 
-  stop(signal = "SIGTERM") {
-    return end(this.process, signal);
+  async stop(signal = "SIGTERM") {
+    await end(this.process, signal);
+    this.#asStopped ??= this.#changeTimes();
+  }
+
+  /** After anything has been done to the data folder, this stages the worst restore, which takes the guard too. */
+  #loseGuardUnlessRestarted() {
+    const key = this.command.match(/--key (\S+)/)[1];
+    const folders = (this.rig.foldersOfKey[key] ??= new Set()).add(this.data);
+    const isPlainRestart = this.#asStopped === this.#changeTimes() && folders.size === 1;
+    this.#asStopped = null;
+    if (isPlainRestart) return;
+    for (const beside of [key, this.data]) {
+      rmSync(join(this.rig.dir, `${beside}.guard`), { recursive: true, force: true, maxRetries: 3 });
+    }
+  }
+
+  #changeTimes() {
+    const data = join(this.rig.dir, this.data);
+    return existsSync(data) ? readdirSync(data).map((name) => [name, statSync(join(data, name)).ctimeMs]).join() : "";
   }
 
   /** The link to its page. */

@@ -9,8 +9,8 @@ const paid = async (phone) => (await phone.call("history?direction=out")).paymen
 const sign = (purse) => purse.locator("button.sign").tap();
 
 async function sale(t, amount) {
-  const { rig, resident, till } = await market(t, LIGHT);
-  return { resident, till, code: await ask(till, amount), purse: await rig.open(resident.link) };
+  const { rig, resident, stall, till } = await market(t, LIGHT);
+  return { resident, stall, till, code: await ask(till, amount), purse: await rig.open(resident.link) };
 }
 
 async function setPin(purse) {
@@ -117,9 +117,10 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
   });
 
   test("an unpaid till in a second tab accepts its payment", async (t) => {
-    const { resident, till, code } = await sale(t, "3.45");
+    const { resident, stall, till, code } = await sale(t, "3.45");
     const [address, second] = [till.url(), await till.context().newPage()];
     await till.close();
+    await second.goto(stall.link);
     await second.goto(address);
     await sees(second, ".note", "Not paid yet");
     await resident.payCode(code);

@@ -32,7 +32,6 @@ pub fn run(Args { folder, serve_on }: Args) -> Result<()> {
         let listener = tokio::net::TcpListener::bind(serve_on).await;
         let listener = listener.with_context(|| format!("cannot listen on TCP {serve_on}"))?;
         println!("http://{}/", listener.local_addr()?);
-        let token = Token::once(rand::random::<u128>().to_string());
-        Ok(kestrel_web::download::site(apps).serve(listener, token).await?)
+        Ok(kestrel_web::download::site(apps).serve(listener, Token::random()).await?)
     })
 }

@@ -42,10 +42,10 @@ async fn serve(mesh: Arc<Mesh>) -> Result<()> {
     mesh.settle(START_SECONDS).await?;
 
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.context("opening a port for the page")?;
-    let token = format!("{:032x}", rand::random::<u128>());
+    let token = kestrel_node::api::Token::random();
     let offer = |what: &str, link: &str| println!("  {what:<22}{link}");
     println!("Cut links, kill phones and stage a double spend on the map. Every wallet opens from there too.\n");
-    offer("The map", &kestrel_web::link(listener.local_addr()?, &token));
+    offer("The map", &kestrel_web::link(listener.local_addr()?, &token.text));
     let phones = mesh.plan.all(Node::is_honest_phone);
     for node in [phones[0], phones[phones.len() - 1], Plan::LEDGER] {
         let owner = mesh.plan.person(node).unwrap_or(mesh.name(node));
@@ -53,5 +53,5 @@ async fn serve(mesh: Arc<Mesh>) -> Result<()> {
         offer(&what, &kestrel_web::sim::page_of(&mesh, node).context("a running node has no token")?);
     }
     println!("\nCtrl-C ends it all.");
-    Ok(kestrel_web::sim::site(mesh).serve(listener, kestrel_node::api::Token::once(token)).await?)
+    Ok(kestrel_web::sim::site(mesh).serve(listener, token).await?)
 }

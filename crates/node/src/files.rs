@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
+use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey};
 use kestrel_phone::atomic_file::create;
 pub use kestrel_phone::atomic_file::replace;
 use kestrel_wallet::Identity;
@@ -121,10 +121,10 @@ pub fn write_network(path: &Path, network: &Network, forged_blocks: Option<u32>)
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 
-/// Writes a new `api-token`. Deleting the file before a start locks out every page that is open.
-pub(crate) fn write_token(data: &Path, key: &SecretKey, port: u16) -> Result<Token, BadFile> {
+/// Writes a new `api-token`.
+pub(crate) fn write_token(data: &Path) -> Result<Token, BadFile> {
     let path = data.join("api-token");
-    let token = Token::after(&fs::read_to_string(&path).unwrap_or_default(), key, port);
+    let token = Token::random();
     // A full disk has no room for a draft.
     let overwrite = |_| {
         fs::File::options()

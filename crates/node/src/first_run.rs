@@ -95,7 +95,7 @@ impl FirstRun {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let port = runtime.block_on(async {
             let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-            let port = Port::open(api, data, &SecretKey::from_seed(rand::random()))?;
+            let port = Port::open(api, data)?;
             is_up();
             self.ask_peers();
             let joined = async {

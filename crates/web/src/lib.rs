@@ -25,6 +25,9 @@ pub use assets::page;
 
 /// The link that opens a page with its token. A browser keeps a fragment to itself, so the token reaches no log and
 /// no other site, and the page takes it out of the address bar at once.
+///
+/// The query is new with each token, so that a tab loads the page afresh. It may be showing one from whoever had the port before.
 pub fn link(address: impl std::fmt::Display, token: &str) -> String {
-    format!("http://{address}/#token={token}")
+    let start = blake3::hash(token.as_bytes()).to_hex();
+    format!("http://{address}/?start={start:.8}#token={token}")
 }

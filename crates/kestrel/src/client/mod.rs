@@ -144,7 +144,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Standing { address, node } => node.show(|api| standing(api, address), words::standing),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
         Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
-        Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
+        Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/?", "/console?", 1)),
     }
 }
 

@@ -30,7 +30,7 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
     assert_eq!((&history[1]["id"], &history[1]["advice"]), (&paid["id"], &"accept".into()));
     assert_eq!(town.run("history --config payer.toml --last 2").matches(&stall).count(), 2);
     assert!(town.run("status --data stall").contains("ready"));
-    assert!(town.run("page --data stall").ends_with(&format!("/#token={}", town.read("stall/api-token"))));
+    assert!(town.run("page --data stall").ends_with(&format!("#token={}", town.read("stall/api-token"))));
 
     drop(town.nodes.remove(0));
     assert!(town.complaint(&format!("{pay} 1"), "").contains("--idempotency-key"));

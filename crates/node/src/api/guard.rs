@@ -38,12 +38,10 @@ pub fn has_token(headers: &HeaderMap, token: &Token) -> bool {
 pub async fn authorise(State(token): State<Arc<Token>>, request: Request, next: Next) -> Response {
     if !has_token(request.headers(), &token) {
         let advice = "send `Authorization: Bearer` and the text of the node's api-token file, which each start changes";
-        let challenge = token.renewal.as_ref().map(|renewal| [("kestrel-challenge", &renewal.challenge)]);
         let refusal = Problem::new(StatusCode::UNAUTHORIZED, advice);
-        return (challenge, [(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
+        return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     }
-    let renewal_key = token.renewal.as_ref().map(|renewal| [("kestrel-renewal-key", &renewal.key)]);
-    (renewal_key, next.run(request).await).into_response()
+    next.run(request).await
 }
 
 /// Refuses other sites, makes every error a problem, and tells the browser to be strict.
@@ -55,6 +53,10 @@ pub async fn surround(State(on_loopback): State<bool>, request: Request, next: N
     };
     tracing::debug!(%method, path = uri.path(), status = response.status().as_u16(), "answered");
     response.headers_mut().extend(ON_EVERY_ANSWER.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    // A link is being opened. Whoever had this port before may have left scripts and pages in the browser's caches.
+    if !uri.path().starts_with("/v1/") && uri.query().is_some_and(|query| query.starts_with("start=")) {
+        response.headers_mut().insert("clear-site-data", HeaderValue::from_static("\"cache\""));
+    }
     response
 }
 

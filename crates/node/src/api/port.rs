@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use kestrel_lattice::SecretKey;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Token;
@@ -21,18 +20,13 @@ pub struct Port {
 
 impl Port {
     /// Takes the port, and writes its address and a new token in the data folder. Call it inside a runtime.
-    pub(crate) fn open(address: SocketAddr, data: &Path, key: &SecretKey) -> Result<Self, Error> {
+    pub(crate) fn open(address: SocketAddr, data: &Path) -> Result<Self, Error> {
         let refused = |error| Error::Api(address, error);
         // A client that can connect must find the token and the address written. For their order, see `files::read_api`.
         let socket = bind(address).map_err(refused)?;
         files::write_api_address(data, socket.local_addr()?)?;
-        let token = files::write_token(data, key, socket.local_addr()?.port())?;
+        let token = files::write_token(data)?;
         Ok(Self { listener: socket.listen(BACKLOG).and_then(TcpListener::into_std).map_err(refused)?, token })
-    }
-
-    /// The same port and token, which pages renew by this key from now on.
-    pub(crate) fn for_key(self, key: &SecretKey) -> Self {
-        Self { token: self.token.renewed_by(key), ..self }
     }
 
     /// Serves until the future is dropped. Later connections wait for the next call.

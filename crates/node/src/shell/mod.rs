@@ -134,8 +134,8 @@ impl Node {
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 
         let port = match port {
-            Some(port) => port.for_key(&identity.key),
-            None => api::Port::open(config.api, &config.data, &identity.key)?,
+            Some(port) => port,
+            None => api::Port::open(config.api, &config.data)?,
         };
         let udp = Socket::bind(config.listen)?;
         let (nearby, site) = Nearby::start(&config.network, &identity.key, udp.address(), config.discover)?;

@@ -5,40 +5,33 @@ import { withPin } from "./pin.js";
 const ANSWER_WITHIN_MS = 20_000;
 
 // A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
-// only this address and port can read, so that it stays out of bookmarks and screenshots. Any site can make such a
-// link, so the offered token replaces the stored one only after the process has accepted it.
+// only this tab can read, so that it stays out of bookmarks and screenshots. Another tab at this address may show a page
+// from whoever had the port while the process was down. Any site can make such a link, so the offered token replaces
+// the stored one only after the process has accepted it.
 const inLink = () => new URLSearchParams(location.hash.slice(1)).get("token");
 let offered = /^[!-~]{1,256}$/.test(inLink() ?? "") ? inLink() : null;
-if (inLink() !== null) history.replaceState(null, "", location.pathname + location.search);
-if (offered && !localStorage.getItem("token")) localStorage.setItem("token", offered);
+if (inLink() !== null) {
+  // A tab that a restart has locked returns to its screen, such as a till in mid-sale.
+  history.replaceState(null, "", location.pathname + (sessionStorage.getItem("locked-at") ?? ""));
+  sessionStorage.removeItem("locked-at");
+}
+if (offered && !sessionStorage.getItem("token")) sessionStorage.setItem("token", offered);
 addEventListener("hashchange", () => inLink() !== null && location.reload());
 
-/** Calls `send(token)` with the offered token, and if that is refused, with the stored one, and then with its successor. */
+/** Calls `send(token)` with the offered token, and if that is refused, with the stored one. */
 async function withToken(send) {
-  const attempt = async (token) => {
-    const response = await send(token);
-    if (response.ok) localStorage.setItem("token", token);
-    const renewalKey = response.headers.get("Kestrel-Renewal-Key");
-    if (renewalKey) localStorage.setItem("renewal-key", renewalKey);
-    return response;
-  };
   if (offered) {
-    const response = await attempt(offered);
+    const token = offered;
+    const response = await send(token);
+    if (response.ok) sessionStorage.setItem("token", token);
     if (response.ok || response.status === 401) offered = null;
     if (response.status !== 401) return response;
   }
-  const response = await attempt(localStorage.getItem("token"));
-  const renewed = response.status === 401 && (await renew(response.headers.get("Kestrel-Challenge")));
-  return renewed ? attempt(renewed) : response;
-}
-
-/** Each start of a node has a new token: see `node/src/api/token.rs`. Browsers offer an HMAC only on loopback and HTTPS. */
-async function renew(challenge) {
-  const [renewalKey, bytes] = [localStorage.getItem("renewal-key"), (text) => new TextEncoder().encode(text)];
-  if (!challenge || !renewalKey || !crypto.subtle) return null;
-  const key = await crypto.subtle.importKey("raw", bytes(renewalKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  const mac = await crypto.subtle.sign("HMAC", key, bytes(`${challenge}:${location.port || 80}`));
-  return challenge + Array.from(new Uint8Array(mac, 0, 16), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const stored = sessionStorage.getItem("token");
+  const response = await send(stored);
+  const isLocked = response.status === 401 && stored === sessionStorage.getItem("token");
+  if (isLocked && inLink() === null) sessionStorage.setItem("locked-at", location.hash);
+  return response;
 }
 
 /** An error that the process answered with. After any other error, it may or may not have acted. */

@@ -9,7 +9,7 @@ stage-rejected = مرفوض
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = كيستريل لا يستجيب. ما تراه قد يكون قديمًا.
-problem-token = هذه الصفحة مقفلة. افتحها من رابطها الذي يطبعه الأمر «kestrel page».
+problem-token = هذه الصفحة مقفلة. تحتاج إلى رابط جديد بعد كل تشغيل وفي كل تبويب جديد. لم يضع شيء. افتح الرابط الذي يطبعه الأمر «kestrel page».
 problem-not-ready = يجب تحديث هذا الهاتف من هاتف آخر أولًا.
 problem-waiting = إحدى دفعاتك تنتظر وصول مالها.
 problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا لتوفير مساحة.

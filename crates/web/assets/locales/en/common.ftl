@@ -9,7 +9,7 @@ stage-rejected = Rejected
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel is not answering. What you see may be out of date.
-problem-token = This page is locked. Open it from its link, which “kestrel page” prints.
+problem-token = This page is locked. It needs a new link each time Kestrel starts, and in each new tab. Nothing is lost. Open the link that “kestrel page” prints.
 problem-not-ready = This phone must catch up with another first.
 problem-waiting = One of your payments is waiting for its money.
 problem-storage-full = This phone is full. Delete something to make room.

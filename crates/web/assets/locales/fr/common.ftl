@@ -9,7 +9,7 @@ stage-rejected = Rejeté
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel ne répond pas. Ce que vous voyez n’est peut-être plus à jour.
-problem-token = Cette page est verrouillée. Ouvrez-la par son lien, qu’affiche « kestrel page ».
+problem-token = Cette page est verrouillée. Il lui faut un nouveau lien à chaque démarrage de Kestrel, et dans chaque nouvel onglet. Rien n’est perdu. Ouvrez le lien qu’affiche « kestrel page ».
 problem-not-ready = Ce téléphone doit d’abord se mettre à jour auprès d’un autre.
 problem-waiting = Un de vos paiements attend son argent.
 problem-storage-full = Ce téléphone est plein. Supprimez quelque chose pour faire de la place.
