@@ -1,7 +1,8 @@
 """Which starts of a node keep its default guard.
 
-A plain restart does, as it would for a user. After anything has been done to the data folder, the rigs stage the worst restore,
-which takes the guard too, since a guard would hide every other defence. So does each start of a key that has had two folders.
+A plain restart does, as it would for a user. After anything has been done to the data folder, the rigs stage the worst
+restore, which takes the guard too, since a guard would hide every other defence. So does each start of a key that has
+had two folders.
 """
 
 import itertools
