@@ -1,9 +1,13 @@
 //! Expected failures whose outcome depends on timing. One that always fails uses `#[should_panic]` instead.
 
+use std::fs::File;
+use std::io::Write;
+
 const LIST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../regressions/expected-failures.txt");
 
 /// The last assertion of a test of an open bug. It is an ordinary assertion, unless the list of expected failures names
-/// the running test: then it only prints the outcome. `KESTREL_STRICT=1` ignores the list.
+/// the running test: then it only prints the outcome, and adds it to the file that `KESTREL_LISTED_LOG` names.
+/// `KESTREL_STRICT=1` ignores the list.
 #[track_caller]
 pub fn assert_unless_listed(holds: bool, message: impl std::fmt::Display) {
     let thread = std::thread::current();
@@ -12,9 +16,13 @@ pub fn assert_unless_listed(holds: bool, message: impl std::fmt::Display) {
         assert!(holds, "{message}");
         return;
     };
-    let outcome = if holds { "passed, though listed".to_owned() } else { format!("failed as expected: {message}") };
-    // The test harness hides what `eprintln!` prints.
-    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{bug} {test}: {outcome}\n").as_bytes());
+    let outcome = if holds { "UNEXPECTED PASS" } else { "failed as expected" };
+    let line = format!("{outcome} test {test} ({bug}): {message}\n");
+    // The test harness hides what `eprintln!` prints, and nextest all the output of a test that passes.
+    _ = std::io::stderr().write_all(line.as_bytes());
+    if let Some(path) = std::env::var_os("KESTREL_LISTED_LOG") {
+        File::options().create(true).append(true).open(path).unwrap().write_all(line.as_bytes()).unwrap();
+    }
 }
 
 fn listed_bug(test: &str) -> Option<String> {

@@ -64,7 +64,7 @@ fn replay(seed: u64) {
 fn replay_open(seed: u64, message: &str) {
     let failure = run(seed, false).violation.map(|violation| violation.to_string());
     assert!(failure.as_ref().is_none_or(|it| it.contains(message)), "seed {seed} fails in another way: {failure:?}");
-    known_bugs::assert_unless_listed(failure.is_none(), failure.unwrap_or_default());
+    known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
 /// In these, compaction dropped the carried block that a witness had offered in place of its own.
