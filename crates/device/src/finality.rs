@@ -36,6 +36,8 @@ pub(crate) struct EarlierFinality {
     is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one. Her leaf or her overrule ends that.
     is_old_disk: bool,
+    /// The same, for the whole of this run.
+    was_old_disk: bool,
     /// Some while that withholds her balance, and she may sign.
     awaits_root: Option<returned_claims::Wait>,
     /// Some from then until no receive of hers waits for its money.
@@ -103,9 +105,18 @@ impl<D: Disk> Device<D> {
             return false;
         }
         let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
-        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send) && !is_unproved;
+        let may_have_known_more = self.may_have_been_reopened(send) || self.may_have_been_decided(send) || is_unproved;
+        let is_level = !self.lacks_earlier_finality() && !may_have_known_more;
         let has_voided_proof = self.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
         self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
+    }
+
+    /// Whether a light wallet has lost a disk, and has nobody to ask about the payments that only that disk knew of. Her chain
+    /// does not bring back a payment that she had not claimed, or a send of hers that has lost.
+    pub(crate) fn may_have_lost_payments(&self) -> bool {
+        let was_old_disk = self.account.as_ref().is_some_and(|account| account.earlier_finality.was_old_disk);
+        let can_ask = self.route().is_some_and(|route| route.destination.is_trusted());
+        was_old_disk && self.role.wallet().is_some() && !can_ask
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
@@ -150,7 +161,7 @@ impl<D: Disk> Device<D> {
             && let Some(last) = self.role.view().last_block()
             && last.seq > earlier.seq_at_start
         {
-            (earlier.is_old_disk, earlier.seq_at_start) = (true, last.seq);
+            (earlier.is_old_disk, earlier.was_old_disk, earlier.seq_at_start) = (true, true, last.seq);
             earlier.awaits_income = Some(returned_claims::Wait::default());
             // She may have been ready already. What has come back is no new payment, and no verdict so far was about it.
             // If she has signed in this run it is a rival of hers, and she may not be ready again for minutes.

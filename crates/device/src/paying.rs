@@ -296,7 +296,14 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
         let may_exist = self.has_stand_in() && !self.is_level() || self.awaits_backlog() || self.has_claimed_unheld(id);
-        if lookup == Lookup::Absent && may_exist { Lookup::Pending } else { lookup }
+        let may_lack = may_exist || self.may_have_lost_payments() || self.refuses_blocks_of(&id.account);
+        if lookup == Lookup::Absent && may_lack { Lookup::Pending } else { lookup }
+    }
+
+    /// Whether another's account has reached its caps, so that this node may lack blocks of it that others hold.
+    pub fn refuses_blocks_of(&self, address: &Address) -> bool {
+        let Some(lattice) = self.lattice_if_full() else { return false };
+        *address != self.cx.identity.address() && lattice.account(address).is_some_and(|it| lattice.is_refused(it))
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says

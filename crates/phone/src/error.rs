@@ -20,6 +20,9 @@ pub enum Error {
     /// The device is asking about a payment that it may have had and lost.
     #[error("this device may have lost its record of that payment, and is asking others; try again")]
     LookingUp,
+    /// The node lacks blocks that decide another's balance.
+    #[error("this node lacks blocks that decide that account's balance; ask its owner's wallet, or try again later")]
+    LacksBlocks,
     /// There is no room to make a final verdict durable, so a crash could take it back.
     #[error("{NOT_DURABLE}")]
     NotDurable,

@@ -41,7 +41,7 @@ impl<D: Disk> Device<D> {
             earlier.awaits_income = Some(super::returned_claims::Wait::default());
         }
         if let Some(roots) = record.roots {
-            earlier.is_old_disk = true;
+            (earlier.is_old_disk, earlier.was_old_disk) = (true, true);
             if record.ledger == self.role.network().ledger().address() {
                 earlier.root_at_start = roots.at_start;
                 (earlier.certified_root, earlier.inherited_root) = (roots.certified, roots.awaited);
@@ -79,7 +79,8 @@ impl<D: Disk> Device<D> {
             return None;
         }
         let is_unproved = |send| self.payment(send).is_some_and(|judgement| !judgement.is_final);
-        if self.has_compared_chain() && !self.lacks_earlier_finality() && !earlier.unproved.iter().any(is_unproved) {
+        let is_level = self.has_compared_chain() && !self.lacks_earlier_finality();
+        if is_level && !earlier.unproved.iter().any(is_unproved) && !self.is_recovering_proofs() {
             return None;
         }
         // Until she is ready the newest root keeps changing, and the next run will find it in any case.

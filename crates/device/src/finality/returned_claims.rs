@@ -2,6 +2,8 @@
 //! the device then knows nothing of, not even how much. So it tells no balance until that money has come or has lost.
 //!
 //! The send's last copy may be gone, and only she can decide to go on without it.
+//!
+//! A light wallet gets confirmations first, where the lost disk may have had proofs. It waits for those too, for a bounded time.
 
 use std::time::Duration;
 
@@ -65,12 +67,28 @@ impl<D: Disk> Device<D> {
         self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
     }
 
+    /// Whether an old disk is within the time that it gets to fetch its proofs again.
+    pub(super) fn is_recovering_proofs(&self) -> bool {
+        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        earlier.is_old_disk && earlier.awaits_income.as_ref().is_some_and(|wait| !wait.is_long)
+    }
+
+    /// Whether a payment may be `waiting` only for want of what the lost disk had.
+    pub(super) fn may_have_been_decided(&self, send: &BlockId) -> bool {
+        self.awaits_income() && self.payment(send).is_some_and(|judgement| judgement.verdict == Verdict::Waiting)
+    }
+
     pub(super) fn poll_awaited_income(&mut self) {
+        let is_recovering = self.is_recovering_proofs();
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.set_recovering_proofs(is_recovering);
+        }
         if !self.awaits_income() {
             return;
         }
         let is_ready = self.has_compared_chain() && self.role.view().head().is_some();
-        let has_all = is_ready && self.waiting_receives() == 0;
+        let lacks_proofs = self.role.wallet().is_some_and(|wallet| wallet.has_proofs_to_recover(&self.cx.clock));
+        let has_all = is_ready && self.waiting_receives() == 0 && !lacks_proofs;
         let (Some(account), clock) = (&mut self.account, &self.cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
         if has_all {

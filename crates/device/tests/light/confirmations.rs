@@ -458,14 +458,19 @@ fn every_payment_of_a_burst_is_confirmed() {
 
 /// The trader's whole branch has lost at the ledger. Only its first block shows that, and the stall holds none of it.
 #[test]
-fn a_trip_to_a_gateway_withdraws_confirmed_money_that_has_lost() {
+fn a_trip_to_a_gateway_freezes_confirmed_money_that_has_lost() {
     let (mut mesh, send) = visit_a_gateway(HUGE, TRADER, 1);
-    let is_withdrawn = |mesh: &mut Mesh| confirmed(mesh, STALL, &send).is_none() && spendable(mesh) == BALANCE;
-    mesh.within(5, is_withdrawn);
+    let is_frozen = |mesh: &mut Mesh| {
+        let frozen = mesh[STALL].view().unwrap().undelivered_cents();
+        spendable(mesh) - frozen == BALANCE && advice(mesh, &send, u64::MAX) != Some(Advice::Accept)
+    };
+    mesh.within(5, is_frozen);
     assert!(mesh[STALL].keep_all());
     mesh.cut_power(STALL);
     mesh.join(STALL, NEIGHBOUR);
-    mesh.throughout(30, is_withdrawn);
+    mesh.throughout(30, is_frozen);
+    let order = mesh.order(NEIGHBOUR, BALANCE + 1);
+    assert_eq!(mesh.submit(STALL, &order), Err(Refusal::Waiting));
     assert_eq!((money(&mut mesh).lost, money(&mut mesh).at_risk), (0, PRICE));
 
     mesh.join(KIOSK, STALL);
@@ -609,4 +614,63 @@ fn a_stall_that_was_paid_in_town_spends_confirmed_money_at_home() {
     mesh.wait(30);
     let send = mesh.pay(STALL, NEIGHBOUR, BALANCE + 100);
     mesh.within(120, |mesh| confirmed(mesh, NEIGHBOUR, &send) == Some(Verdict::Applied));
+}
+
+#[test]
+fn honest_confirmed_money_stays_shown_when_the_road_opens() {
+    for is_kiosk_in_range in [true, false] {
+        let (mut mesh, send) = village_after_sale(HUGE);
+        mesh.limit_rate(KIOSK, STALL, 20_000);
+        if !is_kiosk_in_range {
+            mesh.cut_off(KIOSK);
+        }
+        mesh.chain(&[LEDGER, OTHER_KIOSK, STALL]);
+        mesh.throughout(300, |mesh| {
+            let is_shown = payment(mesh, STALL, &send).unwrap().shown().verdict == Verdict::Applied;
+            is_shown && spendable(mesh) == BALANCE + PRICE && advice(mesh, &send, u64::MAX) != Some(Advice::Risky)
+        });
+    }
+}
+
+/// Beside the kiosk she proves an income and spends some of it. She then starts on an old disk, four slow links away.
+fn assert_proved_payments_never_wait_again(restarts: bool) {
+    let mut mesh = Mesh::new("LGlllll");
+    let (payer, trader, road) = (7, 8, [KIOSK, 4, 5, 6, STALL]);
+    let old = mesh.backup(STALL);
+    (0..LARGE).for_each(|_| _ = mesh.town.send(trader, 0, 1));
+    mesh.town.pay(trader, payer, 100);
+    let income = mesh.town.send(payer, STALL, PRICE);
+    mesh.publish_to(KIOSK);
+    mesh.join(KIOSK, STALL);
+    mesh.within(60, |mesh| mesh.is_claimed(STALL, &income) && mesh.is_applied(STALL, &income));
+    let paid = mesh.pay(STALL, KIOSK, BALANCE + 1);
+    mesh.within(5, |mesh| mesh.is_applied(KIOSK, &paid));
+
+    mesh.start_from(STALL, old);
+    mesh.limit_rate(4, 5, 3000);
+    mesh.chain(&road);
+    let has_caught_up = |mesh: &mut Mesh| {
+        for send in [income, paid] {
+            assert!(mesh.verdict(STALL, &send) != Some(Verdict::Waiting) || !mesh[STALL].may_show_provisional(&send));
+        }
+        assert!(!mesh[STALL].has_compared() || mesh.balance(STALL) == PRICE - 1);
+        mesh[STALL].has_compared()
+    };
+    if restarts {
+        mesh.within(60, |mesh| !has_caught_up(mesh) && confirmed(mesh, STALL, &income).is_some());
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+        mesh.join(6, STALL);
+    }
+    mesh.within(60, has_caught_up);
+}
+
+#[test]
+fn proved_payments_do_not_wait_again_on_an_old_disk() {
+    assert_proved_payments_never_wait_again(false);
+}
+
+#[test]
+fn proved_payments_do_not_wait_again_if_the_old_disk_restarts_before_it_has_their_proofs() {
+    assert_proved_payments_never_wait_again(true);
 }

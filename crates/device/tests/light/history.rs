@@ -537,3 +537,24 @@ fn nor_does_it_if_her_history_is_not_whole() {
     assert!(is_seen_though_she_asks("LGFl", true, false), "the control");
     assert!(is_seen_though_she_asks("LGFl", true, true), "she does not see it");
 }
+
+/// Her settled claim comes back while the only full node in reach lacks its send.
+#[test]
+fn a_final_income_is_listed_soon_after_a_long_cut_ends() {
+    let (kiosk, payer) = (3, 4);
+    let mut mesh = Mesh::new("LGlG");
+    let income = mesh.town.pay(payer, WALLET, 500);
+    mesh.town.anchor();
+    [LEDGER, GATEWAY].into_iter().for_each(|node| mesh.publish_to(node));
+    mesh.lose_disk(WALLET);
+    mesh.delay(GATEWAY, WALLET, std::time::Duration::from_millis(500));
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(30, |mesh| mesh[WALLET].view().unwrap().head().is_some_and(|head| head.seq == 2));
+    mesh.cut_off(WALLET);
+    mesh.join(WALLET, kiosk);
+    mesh.throughout(3 * 3600, |mesh| mesh[WALLET].payment(&income).is_none());
+
+    mesh.delay(GATEWAY, kiosk, std::time::Duration::from_secs(1));
+    mesh.join(GATEWAY, kiosk);
+    mesh.within(300, |mesh| mesh.is_final(WALLET, &income));
+}

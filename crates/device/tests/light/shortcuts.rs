@@ -90,7 +90,7 @@ fn the_nearest_node_shows_that_a_payment_is_to_somebody_else() {
     assert_eq!(requests.take(), []);
 }
 
-/// Once the relays have given up the gateway, the kiosk is the end of the route, and may deny it.
+/// That holds even once the relays have given up the gateway.
 #[test]
 fn only_the_end_of_the_route_denies_that_a_payment_exists() {
     let mut mesh = village('G');
@@ -100,7 +100,7 @@ fn only_the_end_of_the_route_denies_that_a_payment_exists() {
     watch_road(&mut mesh, |_, to, it| {
         to == GATEWAY && matches!(it, Message::Light(Light::Query { .. } | Light::FloodedQuery(_)))
     });
-    mesh.throughout(15, |mesh| mesh[STALL].look_up_payment(&never_signed) == Lookup::Pending);
+    mesh.throughout(30, |mesh| mesh[STALL].look_up_payment(&never_signed) == Lookup::Pending);
 }
 
 #[test]

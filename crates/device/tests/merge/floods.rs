@@ -131,6 +131,27 @@ fn phones_with_different_dead_branches_exchange_all_else_fall_quiet_and_take_wha
     assert_falls_quiet(&mut mesh);
 }
 
+/// Neither knows the cheat's account, so neither may deny a block of it.
+#[test]
+fn phones_with_different_dead_branches_know_that_they_lack_blocks() {
+    let (mut mesh, _) = valleys_with_different_branches();
+    mesh.join(0, 1, FAST);
+    assert_falls_quiet(&mut mesh);
+    for phone in [0, 1] {
+        assert!(mesh.phones[phone].lattice().is_refused(account(&mesh, phone, CHEAT)));
+    }
+}
+
+/// B27 in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the digests differ")]
+fn phones_with_different_dead_branches_end_with_one_digest() {
+    let (mut mesh, _) = valleys_with_different_branches();
+    mesh.join(0, 1, FAST);
+    wait(&mut mesh, 300);
+    assert!(mesh.phones[0].lattice().digest() == mesh.phones[1].lattice().digest(), "the digests differ");
+}
+
 /// The control is `a_flood_within_the_caps_reaches_everybody…`.
 #[test]
 fn phones_with_different_dead_branches_end_with_one_digest_once_the_account_is_closed() {

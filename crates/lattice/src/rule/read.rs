@@ -274,6 +274,17 @@ impl<S: BlockStore> Lattice<S> {
         self.of(account).waiting_receives as usize
     }
 
+    /// Whether [`Lattice::balance`] leaves out an unanchored receive that waits for its money, and yet counts a later block.
+    /// The account may never have had that balance.
+    pub fn has_gap_in_balance(&self, account: Acct) -> bool {
+        if self.waiting_receives(account) == 0 {
+            return false;
+        }
+        let is_waiting_receive =
+            |at: &Ref| self.status(*at).verdict == crate::Verdict::Waiting && self.block(*at).source_id().is_some();
+        self.unanchored(account).iter().rev().skip_while(|at| is_waiting_receive(at)).any(is_waiting_receive)
+    }
+
     /// An account's receives that are anchored and not final, because their source is not.
     pub fn unsettled_receives(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.unsettled_receives.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)

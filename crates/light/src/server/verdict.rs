@@ -29,7 +29,10 @@ pub(super) fn standing<S: BlockStore>(
     // A block that came in a slice of a large bundle has no proof until a later slice.
     let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
         let is_risky = is_signer_risky(node, flags, unrooted, id) || unrooted.is_replay_to(lattice, id, asker);
-        return Standing { id: *id, judgement: None, is_risky, head: head(lattice, &id.account) };
+        // Any later head would tell the asker that a rival has this block's place.
+        let is_winner = lattice.find(id).is_some_and(|at| lattice.is_winner(at));
+        let head = if is_winner { Some(*id) } else { head(lattice, &id.account) };
+        return Standing { id: *id, judgement: None, is_risky, head };
     };
     let judgement = node.prover.judge(asker, id);
     let plain = Standing { id: *id, judgement: Some(judgement), is_risky: false, head: None };

@@ -240,7 +240,9 @@ impl LightWallet {
         let newest = self.root.map_or(0, |it| it.number).max(self.own_head.certified_root);
         let is_level = destination == Destination::Ledger || confirmation.root >= newest;
         // The gateway may have a payment that has yet to reach a shortcut's node.
-        let is_best_word = destination.is_trusted() && !self.queries.is_on_shortcut();
+        // So it may if the route ends at a lesser node only because a relay has silenced the gateway.
+        let is_best_node = self.flooded_checks.awaited().is_none_or(|best| destination <= best);
+        let is_best_word = destination.is_trusted() && is_best_node && !self.queries.is_on_shortcut();
         let hides_payments = self.leaf_hides_payments();
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
         // The wants of watched blocks come first, and may have filled the report.

@@ -123,6 +123,7 @@ impl LightWallet {
             || self.has_asked_in_vain_for_root()
             || asked.looked_up.iter().any(|send| self.lookups.is_repeating(send))
             || asked.pages.iter().any(|(purpose, _)| self.pages.is_repeating(*purpose))
+            || asked.pages.iter().any(|(purpose, _)| self.backfill.is_repeating(*purpose))
             || due.iter().any(|id| self.is_late(clock, id))
     }
 

@@ -1,8 +1,9 @@
 //! Any account's balance.
 
+use kestrel_device::Device;
 use kestrel_lattice::{Address, Lattice};
 use kestrel_proof::Flag;
-use kestrel_store::{File, Log};
+use kestrel_store::{File, Folder, Log};
 use kestrel_wallet::View;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -44,6 +45,9 @@ impl Phone {
             {
                 return Err(Error::NotCaughtUp);
             }
+            if !is_owners && lacks_blocks_of(device, &address) {
+                return Err(Error::LacksBlocks);
+            }
             if !device.keep_final() {
                 return Err(Error::NotDurable);
             }
@@ -60,6 +64,13 @@ impl Phone {
         });
         account.await?
     }
+}
+
+/// A closed account has nothing, whatever blocks are lacking.
+fn lacks_blocks_of(device: &Device<Folder>, address: &Address) -> bool {
+    let Some(lattice) = device.lattice_if_full() else { return false };
+    let has_gap = lattice.enrolled(address).is_some_and(|account| lattice.has_gap_in_balance(account));
+    (has_gap || device.refuses_blocks_of(address)) && !device.is_closed(address)
 }
 
 fn own_account(view: &dyn View, is_owners: bool) -> Result<Option<Account>, Error> {

@@ -109,7 +109,7 @@ impl Owner {
         if !view.is_enrolled(&order.to).ok_or(Refusal::CheckingPayee)? {
             return Err(Refusal::UnknownPayee);
         }
-        let is_short = order.amount.cents() > balance.cents;
+        let is_short = order.amount.cents() > balance.cents.saturating_sub(view.undelivered_cents());
         if (is_short || balance.has_waiting_send) && view.is_proving_balance() {
             return Err(Refusal::Checking);
         }

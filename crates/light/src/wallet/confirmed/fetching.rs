@@ -41,13 +41,15 @@ pub(super) struct ProofQueue {
     tips: BTreeSet<BlockId>,
     /// Whether claims have come back in this run, and the budget has yet to be used on their proofs.
     pub is_first_pass: bool,
+    /// Whether a lost disk may have had these proofs. They are then fetched at once, however long the route is.
+    is_recovering: bool,
 }
 
 impl Default for ProofQueue {
     fn default() -> Self {
         let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
         let (small, large, own_send, traded_at, tips, is_first_pass) = Default::default();
-        Self { small, large, own_send, fetched, links: 1, traded_at, tips, is_first_pass }
+        Self { small, large, own_send, fetched, links: 1, traded_at, tips, is_first_pass, is_recovering: false }
     }
 }
 
@@ -70,9 +72,10 @@ impl LightWallet {
             return Vec::new();
         }
         let want = |send, kilobytes| Want { item: Item::Proof(send, kilobytes), known: self.last_held_up_to(&send) };
-        let left = queue.fetched.left(clock.now(), &()) / queue.links.pow(2);
+        let left = queue.fetched.left(clock.now(), &()) / queue.cost_factor();
+        let is_urgent = queue.is_first_pass || queue.is_recovering;
         let may_fetch_large =
-            left >= LARGE_PROOF_KB.into() && (queue.is_first_pass || clock.expired(Timer::QueryAgain, queue.traded_at));
+            left >= LARGE_PROOF_KB.into() && (is_urgent || clock.expired(Timer::QueryAgain, queue.traded_at));
         // Until the owner's last send is proved, none that follows it can be.
         if let Some((send, _)) = self.payments.last_sent()
             && queue.own_send != Some(*send)
@@ -113,7 +116,7 @@ impl LightWallet {
             queue.note_too_large(unproved.into_iter());
         }
         if !wants.is_empty() {
-            queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB) * queue.links.pow(2));
+            queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB) * queue.cost_factor());
             queue.tips.extend(evidence.runs().iter().filter(|run| run.run().proof.is_some()).map(|run| run.last()));
             queue.tips.retain(|tip| self.holdings.held.is_tip(tip));
         }
@@ -134,6 +137,16 @@ impl LightWallet {
         }
     }
 
+    /// The device says whether it is getting back what a lost disk had.
+    pub fn set_recovering_proofs(&mut self, is_recovering: bool) {
+        self.confirmations.proofs.is_recovering = is_recovering;
+    }
+
+    /// Whether a node in reach has yet to be asked for a proof that the lost disk may have had.
+    pub fn has_proofs_to_recover(&self, clock: &Clock) -> bool {
+        self.confirmations.proofs.is_recovering && self.reach.has_route_to_try && !self.proof_wants(clock).is_empty()
+    }
+
     /// Whether the proved balance is about to rise, since claims have just come back.
     pub(in crate::wallet) fn is_proving_claims(&self) -> bool {
         self.confirmations.proofs.is_first_pass
@@ -141,6 +154,11 @@ impl LightWallet {
 }
 
 impl ProofQueue {
+    /// See [`FETCHED_KB`].
+    fn cost_factor(&self) -> u64 {
+        if self.is_recovering { 1 } else { self.links.pow(2) }
+    }
+
     fn note_too_large(&mut self, sends: impl Iterator<Item = (Reverse<u64>, BlockId)>) {
         for key in sends {
             if self.small.remove(&key) {

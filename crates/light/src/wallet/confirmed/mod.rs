@@ -4,9 +4,9 @@
 //! certified node's signed verdict, once she also has the send that its payer signed. Nothing here is evidence: the rule never
 //! reads it, no proof includes it, and it does not say whether a send is unclaimed. A proved verdict replaces it.
 //!
-//! The wallet lacks the money's past, so a gateway cannot show it that the money has lost. A gateway that cannot judge a payment
-//! therefore withdraws its confirmation. Honest money from a cut-off village looks the same, so that village's node may give the
-//! confirmation back, unless the gateway had something against the payment. It never passes the check again.
+//! A gateway withdraws a confirmation only if it has something against the payment. It lacks all the honest money of a village
+//! that has been cut off, so money that it merely lacks stays in the balance. Until the gateway has it, its check is delayed, and
+//! it can be spent only beside a cut-off node, since no other payee could get it confirmed.
 
 mod fetching;
 mod old_claims;
@@ -140,9 +140,23 @@ impl LightWallet {
         terms.map(|terms| terms.amount.cents()).fold(0, u64::saturating_add)
     }
 
-    /// Whether a confirmation has been withdrawn only because the gateway lacked the payment or its money.
+    /// The confirmed cents that she has claimed, and that would leave a send of hers waiting at the gateway.
+    pub(super) fn undelivered_cents(&self) -> u64 {
+        if self.reach.proved == Some(Destination::Certified) {
+            return 0;
+        }
+        let undelivered = self.payments.unproved_claims().filter(|send| self.gateway_lacks(send));
+        let verdicts = undelivered.filter_map(|send| self.confirmations.verdict(send));
+        verdicts.map(|verdict| verdict.moved).fold(0, u64::saturating_add)
+    }
+
+    /// Whether a confirmation has been withdrawn, and the gateway no longer has anything against the payment.
     fn is_unknown_to_ledger(&self, send: &BlockId) -> bool {
-        self.confirmations.is_withdrawn(send) && self.checks.word(send).is_some_and(|(word, _)| only_lacks(word))
+        self.confirmations.is_withdrawn(send) && self.gateway_lacks(send)
+    }
+
+    fn gateway_lacks(&self, send: &BlockId) -> bool {
+        self.checks.word(send).is_some_and(|(word, node)| node == Destination::Ledger && only_lacks(word))
     }
 
     fn replayed_chain(&self) -> Ref<'_, Replay> {
@@ -239,8 +253,11 @@ impl LightWallet {
         }
     }
 
-    /// Follows up the word of a node that cannot judge a payment. Only a gateway's outweighs another node's verdict.
+    /// Follows up the word of a node that cannot judge a payment. Only a gateway's objection outweighs another node's verdict.
     fn withdraw_confirmation(&mut self, standing: &Standing, by: &SignedConfirmation) {
+        if only_lacks(standing) {
+            return;
+        }
         let send = standing.id;
         let brings_money = self.confirmations.verdict(&send).is_some_and(|verdict| verdict.moved > 0);
         let other_gateway_counts =
@@ -314,7 +331,7 @@ fn only_lacks(word: &Standing) -> bool {
 
 /// Whether a node has another block at a send's sequence number.
 fn is_displaced(word: &Standing) -> bool {
-    word.judgement.is_none() && word.head.is_some_and(|head| head.seq >= word.id.seq)
+    word.judgement.is_none() && word.head.is_some_and(|head| head.seq >= word.id.seq && head != word.id)
 }
 
 /// Whether the rule could say this of a send with these terms.

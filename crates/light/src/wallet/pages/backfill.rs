@@ -28,10 +28,20 @@ pub struct Backfill {
     asked: BTreeSet<BlockId>,
     passes: u32,
     /// When the next pass may begin.
-    pub due_at: Duration,
+    due_at: Duration,
 }
 
 impl Backfill {
+    /// The route ends at another kind of node, which may have what the last one lacked. The pauses begin again.
+    pub(in crate::wallet) fn restart(&mut self) {
+        *self = Self { passes: self.passes.min(1), ..Self::default() };
+    }
+
+    /// Whether a page for this purpose has been asked for in an earlier pass. The nearest node may still be behind.
+    pub(in crate::wallet) fn is_repeating(&self, purpose: Purpose) -> bool {
+        self.passes > 0 && matches!(purpose, Purpose::HiddenClaims | Purpose::OldPayment)
+    }
+
     /// Gives the reader the next part of the pass, once it has read the last.
     pub(in crate::wallet) fn plan(
         &mut self,
