@@ -111,12 +111,11 @@ impl<D: Disk> Device<D> {
         self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
     }
 
-    /// Whether a light wallet has lost a disk, and has nobody to ask about the payments that only that disk knew of. Her chain
+    /// Whether a light wallet has lost a disk, and has not heard a certified node since. The owner's chain
     /// does not bring back a payment that she had not claimed, or a send of hers that has lost.
     pub(crate) fn may_have_lost_payments(&self) -> bool {
         let was_old_disk = self.account.as_ref().is_some_and(|account| account.earlier_finality.was_old_disk);
-        let can_ask = self.route().is_some_and(|route| route.destination.is_trusted());
-        was_old_disk && self.role.wallet().is_some() && !can_ask
+        was_old_disk && self.role.wallet().is_some_and(|wallet| wallet.certified_head().is_none())
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had

@@ -11,6 +11,8 @@ use crate::history::{Account, BlockStatus, Call, Event, Order, Page, Paid, Pay, 
 use crate::mesh::Mesh;
 
 /// A wallet answers within 2 s, saved or not; the rest is for a busy machine.
+/// A light wallet gets so long to fetch its earlier payments, once the mesh has settled.
+const REFILL_SECONDS: f64 = 150.0;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const LARGEST_PAGE: usize = 500;
@@ -103,6 +105,12 @@ impl Mesh {
 
     /// Asks for every page of the history that a phone shows its owner.
     pub(crate) async fn list_payments(&self, node: usize) {
+        let is_whole = || async {
+            let call: Call<Page> = self.call(node, self.http.get(self.url(node, "history?limit=1"))).await;
+            call.told.filter(|page| !page.incomplete)
+        };
+        // If it never is, the check names the payments that it lacks.
+        _ = until(REFILL_SECONDS, "a whole history", is_whole).await;
         let mut path = format!("history?limit={LARGEST_PAGE}");
         loop {
             let call: Call<Page> = self.call(node, self.http.get(self.url(node, &path))).await;

@@ -290,6 +290,9 @@ impl Advice {
 /// A page of an owner's payments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
+    /// Whether the phone says that it is still fetching earlier payments.
+    #[serde(default)]
+    pub incomplete: bool,
     /// Latest first.
     pub payments: Vec<Listed>,
     /// Where the next page begins, if there is one.
@@ -335,6 +338,9 @@ pub struct Usage {
 pub struct Account {
     /// Signed, so that a wrong answer can be recorded.
     pub balance: i64,
+    /// What its owner can spend, with the money that is only confirmed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<i64>,
     /// From anchored blocks alone.
     pub final_balance: i64,
     /// Whether two blocks are held for one sequence number.

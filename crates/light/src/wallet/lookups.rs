@@ -126,6 +126,11 @@ impl Lookups {
         self.sought.contains_key(send)
     }
 
+    /// Whether a payment that a node holds is still being looked up.
+    pub fn is_fetching_any(&self) -> bool {
+        self.sought.values().any(|sought| sought.is_held_by_node && !sought.is_over())
+    }
+
     /// Whether this payment has been asked about in vain.
     pub fn is_repeating(&self, send: &BlockId) -> bool {
         self.sought.get(send).is_some_and(|sought| sought.retry.is_repeat())

@@ -42,6 +42,8 @@ pub struct HistoryPage {
     #[serde(serialize_with = "texts")]
     #[schema(value_type = Vec<String>)]
     pub undecided: Vec<BlockId>,
+    /// Whether this light wallet is still fetching earlier payments, which no page lists yet.
+    pub incomplete: bool,
 }
 
 impl Phone {
@@ -54,6 +56,8 @@ impl Phone {
         };
         let limit = limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
         let run = self.run;
+        let incomplete = self.handle.with(|device| device.owners_wallet().is_some_and(|it| it.is_refilling_history()));
+        let incomplete = incomplete.await?;
         let page = self.look(move |view| {
             let this_history = format!("{run:x}.{}", view.store_changes());
             if history.is_some_and(|history| history != this_history) {
@@ -85,7 +89,7 @@ impl Phone {
                 .last()
                 .filter(|_| has_more)
                 .map(|(turn, number)| format!("{turn}-{number}-{version}-{this_history}"));
-            Ok(HistoryPage { payments, next, undecided })
+            Ok(HistoryPage { payments, next, undecided, incomplete })
         });
         page.await?
     }

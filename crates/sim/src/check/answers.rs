@@ -7,12 +7,17 @@ use super::light::{self, Gaps};
 use super::record::{Observation, Record};
 use super::settlement::Balances;
 use super::{Findings, Promise};
-use crate::history::{Account, Call, Entry, Event, Verdict};
+use crate::history::{Account, Call, Entry, Event, Reach, Verdict};
 use crate::plan::Role;
+
+/// A running node that lets every call time out for so many seconds has hung. A busy machine can delay a single call.
+const HUNG_AFTER: f64 = 30.0;
 
 pub(super) fn check(record: &Record, balances: &Balances, funds: &Funds, findings: &mut Findings) {
     funded_payments_stand(record, funds, findings);
     final_stands(record, findings);
+    final_is_never_denied(record, findings);
+    nobody_hangs(record, findings);
     final_needs_the_ledger(record, findings);
     empty_nodes_wait(record, funds, findings);
     let (mut digest, gaps) = (None, Gaps::of(record));
@@ -93,6 +98,8 @@ fn empty_nodes_wait(record: &Record, funds: &Funds, findings: &mut Findings) {
                 let is_blind = since.is_some_and(|since| record.nodes[node].was_cut_off(since, *t));
                 require(!is_blind, "told a balance, and had met nobody since it was wiped");
                 require(funds.is_possible(address, told.balance.into()), "told a balance that leaves out the grant");
+                let is_possible = told.shown.is_none_or(|shown| funds.is_possible(address, shown.into()));
+                require(is_possible, "showed a spendable balance that leaves out the grant");
                 if told.final_balance > 0 && is_only_ledger {
                     at_the_ledger.entry((None, address)).or_insert(*t);
                 }
@@ -127,11 +134,75 @@ fn final_stands(record: &Record, findings: &mut Findings) {
             final_since.insert((node, id, is_history), (sent, t));
         } else if let Some(&earlier) = final_since.get(&(node, id, is_history))
             && record.answers_for(node, id)
+            && earlier.1 < sent
         {
-            findings.require(!record.nodes[node].keeps_disk(earlier, (sent, t)), Promise::Finality, || {
+            let is_excused = may_have_forgotten(record, node, earlier, (sent, t), findings);
+            findings.require(is_excused, Promise::Finality, || {
                 format!("{node} showed {id} as final at {:.2} s, and as provisional at {t:.2} s", earlier.1)
             });
         }
+    }
+}
+
+/// An old disk looks like a restart, until the node meets somebody who knows better. An empty one knows to wait.
+fn may_have_forgotten(
+    record: &Record,
+    node: &str,
+    earlier: (f64, f64),
+    later: (f64, f64),
+    findings: &mut Findings,
+) -> bool {
+    let log = &record.nodes[node];
+    let Some(lost) = log.disks_lost.iter().rfind(|lost| (earlier.0..later.1).contains(lost)) else { return false };
+    if log.role == Role::Ledger {
+        return findings.excuse(log.unshared_spell(earlier.1).is_some(), "only the ledger's lost disks had an anchor");
+    }
+    let was_cut_off = log.paths_to_ledger(*lost, later.1).any(|is_open| !is_open);
+    findings.excuse(was_cut_off && !log.wipes.contains(lost), "a cut-off old disk has forgotten a final payment")
+}
+
+fn final_is_never_denied(record: &Record, findings: &mut Findings) {
+    let mut first_final = BTreeMap::new();
+    for seen in record.observations().filter(|seen| seen.status.is_final) {
+        first_final.entry((seen.node, seen.id)).or_insert((seen.sent, seen.t));
+    }
+    for Entry { t, node, event } in &record.history {
+        let (Event::Payment { id, call: Call { status: 404, sent, .. } }
+        | Event::History { id, call: Call { status: 404, sent, .. } }) = event
+        else {
+            continue;
+        };
+        if let Some(&earlier) = first_final.get(&(node.as_str(), id.as_str()))
+            && earlier.1 < *sent
+            && record.answers_for(node, id)
+        {
+            let is_excused = may_have_forgotten(record, node, earlier, (*sent, *t), findings);
+            findings.require(is_excused, Promise::Finality, || {
+                format!("{node} showed {id} as final at {:.2} s, and denied it at {t:.2} s", earlier.1)
+            });
+        }
+    }
+}
+
+fn nobody_hangs(record: &Record, findings: &mut Findings) {
+    let mut silent_since = BTreeMap::new();
+    for Entry { t, node, event } in &record.history {
+        let (sent, error) = match event {
+            Event::Payment { call, .. } => (call.sent, &call.error),
+            Event::History { call, .. } => (call.sent, &call.error),
+            Event::Account { call, .. } => (call.sent, &call.error),
+            Event::Status(call) => (call.sent, &call.error),
+            _ => continue,
+        };
+        let was_down = |since| record.nodes[node].reaches(since, *t).any(|reach| reach == Reach::Down);
+        if error != "timed out" || was_down(*silent_since.entry(node).or_insert(sent)) {
+            silent_since.remove(node);
+            continue;
+        }
+        let since = silent_since[node];
+        let is_brief = findings.excuse(*t < since + HUNG_AFTER, "a call to a running node timed out");
+        findings
+            .require(is_brief, Promise::Running, || format!("{node} answered nothing from {since:.2} s to {t:.2} s"));
     }
 }
 
@@ -176,13 +247,18 @@ fn account(record: &Record, balances: &Balances, entry: &Entry, asked: (&str, f6
             format!("{} told {told:?} of {address} at {:.2} s, {what}", entry.node, entry.t)
         });
     };
-    require(told.balance >= 0 && told.final_balance >= 0, Promise::Balances, "which is negative");
+    let shown = told.shown.unwrap_or(told.balance);
+    require(told.balance >= 0 && told.final_balance >= 0 && shown >= 0, Promise::Balances, "which is negative");
     require(was_settled || was_renumbered, Promise::Finality, "and no checkpoint left that final balance");
     let is_forked = record.forked.contains(address);
     require(!told.forked || is_forked || record.settled.is_none(), Promise::Agreement, "and it never forked");
     if record.is_late(sent) {
         let last = settled().next_back().unwrap_or(0);
         let is_right = (told.balance.into(), told.final_balance.into(), told.forked) == (last, last, is_forked);
-        require(is_right, Promise::Agreement, &format!("and it ended with {last}, forked={is_forked}"));
+        require(
+            is_right && shown == told.balance,
+            Promise::Agreement,
+            &format!("and it ended with {last}, forked={is_forked}"),
+        );
     }
 }

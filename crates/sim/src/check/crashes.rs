@@ -38,17 +38,25 @@ pub(super) fn check(record: &Record, holdings: &BTreeMap<&str, Holdings>, findin
         let later = crashes.left.get(node).into_iter().flatten();
         let log = &record.nodes[node];
         for (down, held) in later.filter(|(down, _)| *down > t && log.disk_at(*down) == log.disk_at(t)) {
-            findings.require(keeps(node, id, *down, held), Promise::Saved, || {
+            let is_kept = held.contains_key(id)
+                || findings.excuse(gaps.may_have_let_go(node, id, *down), "a light disk lacks a settled payment");
+            findings.require(is_kept, Promise::Saved, || {
                 format!("{node} confirmed {id} at {t:.2} s, and the crash before {down:.2} s took it off its disk")
             });
         }
     }
+    let ordered = record.order_times();
     for (entry, paid) in record.pays().filter_map(|(entry, pay)| Some((entry, pay.call.told.as_ref()?))) {
         let (node, t, id) = (&entry.node, entry.t, paid.id.as_str());
-        // Nobody is told who the witness was, so any node whose disk was not seen may have been.
-        let may_hold =
-            |other| other != node && crashes.after(other, t).is_none_or(|(down, held)| keeps(other, id, down, held));
-        findings.require(!paid.saved || record.nodes.keys().map(String::as_str).any(may_hold), Promise::Saved, || {
+        let mut others = record.nodes.keys().map(String::as_str).filter(|other| other != node);
+        let is_seen_to_hold = |other| crashes.after(other, t).is_some_and(|(down, held)| keeps(other, id, down, held));
+        if !paid.saved || others.clone().any(is_seen_to_hold) {
+            continue;
+        }
+        // Nobody is told who the witness was, so it may be any node that had a neighbour meanwhile.
+        let may_hold = |other| crashes.after(other, t).is_none() && !record.nodes[other].was_cut_off(ordered[id], t);
+        let is_unseen = findings.excuse(others.any(may_hold), "no crash showed the disk of a payment's witness");
+        findings.require(is_unseen, Promise::Saved, || {
             format!("{node} said \"saved\" at {t:.2} s, and the crashes left {id} on no other disk")
         });
     }

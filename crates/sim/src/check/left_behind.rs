@@ -51,7 +51,8 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         }
         for send in sends.get(log.address.as_str()).into_iter().flatten() {
             let is_listed = listed.contains_key(&(node.as_str(), send.id.as_str()));
-            findings.require(is_listed || gaps.need_not_list(node, send, settled), Promise::NobodyBehind, || {
+            let is_right = is_listed || gaps.need_not_list(node, send, settled, findings);
+            findings.require(is_right, Promise::NobodyBehind, || {
                 format!("{node} does not list its owner's payment {send:?}")
             });
         }

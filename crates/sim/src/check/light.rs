@@ -16,6 +16,8 @@ pub(super) struct Gaps<'a> {
     told: BTreeSet<(&'a str, &'a str, bool, usize)>,
     /// The sends that were claimed in the forged history. A light wallet starts without that, as after a lost disk.
     claimed_before: BTreeSet<&'a str>,
+    /// When the ledger itself last called each payment provisional, if there is only one ledger.
+    provisional_at: BTreeMap<&'a str, f64>,
 }
 
 impl<'a> Gaps<'a> {
@@ -24,48 +26,57 @@ impl<'a> Gaps<'a> {
         let told =
             light.map(|seen| (seen.node, seen.id, seen.is_history, record.nodes[seen.node].disk_at(seen.t))).collect();
         let claimed_before = record.before.values().filter_map(|block| block.source.as_deref()).collect();
-        Self { record, ordered: record.order_times(), told, claimed_before }
+        let ledgers = Vec::from_iter(record.nodes.keys().filter(|node| record.nodes[*node].role == Role::Ledger));
+        let provisional = record.observations().filter(|seen| ledgers == [seen.node] && !seen.status.is_final);
+        let provisional_at = provisional.map(|seen| (seen.id, seen.sent)).collect();
+        Self { record, ordered: record.order_times(), told, claimed_before, provisional_at }
     }
 
-    /// Whether this is a light wallet's 404 about something that it need not know, even once the mesh has settled. Or its
-    /// 410, which says that the payment is its owner's and is final.
+    /// Whether this is a light wallet's 404 about somebody else's business. Or its 410, which says that the payment is its
+    /// owner's and is final.
     pub fn excuse(&self, Entry { t, node, event }: &Entry) -> bool {
         let Some(log) = self.record.nodes.get(node).filter(|log| log.is_light) else { return false };
-        let is_hers_and_final = |id: &str| {
-            self.record.answers_for(node, id) && self.record.ledger.get(id).is_some_and(|it| it.is_final == 1)
-        };
-        let id = match event {
-            Event::Account { address, call } => return call.status == 404 && *address != log.address,
+        match event {
+            Event::Account { address, call } => call.status == 404 && *address != log.address,
             Event::Payment { id, call: Call { status: 404, .. } }
-            | Event::History { id, call: Call { status: 404, .. } } => id.as_str(),
-            Event::History { id, call: Call { status: 410, .. } } if is_hers_and_final(id) => id.as_str(),
-            _ => return false,
-        };
-        let is_told = self.told.contains(&(node, id, matches!(event, Event::History { .. }), log.disk_at(*t)));
-        !self.record.answers_for(node, id) || self.is_in_no_leaf(log, id, *t) && !is_told
+            | Event::History { id, call: Call { status: 404, .. } } => !self.record.answers_for(node, id),
+            Event::History { id, call: Call { status: 410, .. } } => {
+                self.record.answers_for(node, id)
+                    && self.record.ledger.get(id).is_some_and(|it| it.is_final == 1)
+                    && !self.told.contains(&(node, id, true, log.disk_at(*t)))
+            }
+            _ => false,
+        }
     }
 
     /// Whether this is a light wallet that may leave one of its owner's payments out of her history at this time.
     /// No history lists a discharge.
-    pub fn need_not_list(&self, node: &str, send: &Block, t: f64) -> bool {
+    pub fn need_not_list(&self, node: &str, send: &Block, t: f64, findings: &mut Findings) -> bool {
         let (log, id) = (&self.record.nodes[node], send.id.as_str());
         let is_told =
             [false, true].iter().any(|&is_history| self.told.contains(&(node, id, is_history, log.disk_at(t))));
-        let may_lack = self.is_in_no_leaf(log, id, t) || self.claimed_before.contains(id);
-        log.is_light && may_lack && !is_told || send.discharges().is_some()
+        if send.discharges().is_some() {
+            return true;
+        }
+        if !log.is_light || is_told {
+            return false;
+        }
+        let is_cheats = send.account == log.address && self.has_two_phones(log);
+        findings.excuse(self.claimed_before.contains(id), "a light history lacks an income from before the run")
+            || findings.excuse(is_cheats, "a cheat's light history lacks a send of the other phone's")
     }
 
-    /// A leaf lists neither the payments that a lost disk had settled, nor those that moved nothing.
-    fn is_in_no_leaf(&self, log: &NodeLog, id: &str, t: f64) -> bool {
-        let was_on_a_lost_disk = log.disk_at(self.ordered.get(id).copied().unwrap_or(0.0)) < log.disk_at(t);
-        was_on_a_lost_disk || self.record.ledger.get(id).is_some_and(|send| send.moved == 0)
+    fn has_two_phones(&self, log: &NodeLog) -> bool {
+        self.record.nodes.values().filter(|other| other.address == log.address).count() > 1
     }
 
     /// Whether this is a light wallet that can have dropped a block by this time, because the ledger had anchored it.
     pub fn may_have_let_go(&self, node: &str, id: &str, t: f64) -> bool {
-        let (record, since) = (self.record, self.ordered.get(id).copied().unwrap_or(0.0));
+        let ordered = self.ordered.get(id).copied().unwrap_or(0.0);
+        let (record, since) = (self.record, self.provisional_at.get(id).copied().unwrap_or(ordered));
         let mut ledgers = record.nodes.values().filter(|node| node.role == Role::Ledger);
         record.nodes[node].is_light
+            && since < t
             && record.ledger.get(id).is_some_and(|block| block.is_final == 1)
             && ledgers.any(|ledger| !ledger.was_cut_off(since, t))
             && !record.nodes[node].was_cut_off(since, t)

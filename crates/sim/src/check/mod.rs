@@ -89,9 +89,19 @@ pub struct Findings {
     pub renumbered: usize,
     /// The crashes of a ledger that had lost its main disk, and had yet to copy some anchor back to it.
     pub unrepaired_ledgers: usize,
+    /// How often each other excuse was granted.
+    pub excuses: std::collections::BTreeMap<&'static str, usize>,
 }
 
 impl Findings {
+    /// Whether an excuse applies to what would otherwise be a breach. Each one that does is counted.
+    fn excuse(&mut self, applies: bool, why: &'static str) -> bool {
+        if applies {
+            *self.excuses.entry(why).or_default() += 1;
+        }
+        applies
+    }
+
     fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
         if !holds {
             self.breaches.push((promise, evidence()));
@@ -139,6 +149,9 @@ impl fmt::Display for Findings {
             if found.len() > BREACHES_SHOWN {
                 writeln!(out, "          and {} more", found.len() - BREACHES_SHOWN)?;
             }
+        }
+        for (why, times) in &self.excuses {
+            writeln!(out, "Excused {times} times: {why}.")?;
         }
         Ok(())
     }

@@ -685,3 +685,30 @@ fn only_the_agency_repays_another_accounts_send_and_only_one_that_exists() {
         breaks(Promise::Debts, &[("no debt of its payer's", &[lie])]);
     }
 }
+
+#[test]
+fn only_a_cut_off_old_disk_may_deny_a_final_payment() {
+    let shown = "{'t':12,'node':'b','event':'payment','id':'G.2.a','sent':11,'status':200,'told':{'moved':100,'verdict':'applied','final':true}}";
+    let denied = ("history", "", "{'t':16,'node':'b','event':'payment','id':'G.2.a','sent':15,'status':404}");
+    let old = ("history", "", "{'t':13,'node':'b','event':'disk-lost'}");
+    let wiped = ("history", "", "{'t':13,'node':'b','event':'disk-lost','empty':true}");
+    let cut_off = ("history", "", "{'t':12.5,'node':'b','event':'ledger-path','open':false}");
+    let shown = ("history", "", shown);
+    breaks(Promise::Finality, &[("denied it", &[shown, old, denied]), ("denied it", &[shown, cut_off, wiped, denied])]);
+    let excused = judge(&[shown, cut_off, old, denied]);
+    assert_eq!((excused.breaches, excused.excuses["a cut-off old disk has forgotten a final payment"]), (vec![], 1));
+}
+
+#[test]
+fn a_running_node_may_not_stay_silent() {
+    let first = ("history", "", "{'t':6,'node':'b','event':'status','sent':1,'status':0,'error':'timed out'}");
+    let long = ("history", "", "{'t':40,'node':'b','event':'status','sent':2,'status':0,'error':'timed out'}");
+    assert_eq!(judge(&[first]).breaches, []);
+    breaks(Promise::Running, &[("answered nothing", &[first, long])]);
+}
+
+#[test]
+fn the_spendable_balance_is_judged() {
+    let line = "{'t':9,'node':'a','event':'account','address':'A','sent':8,'status':200,'told':{'balance':100,'shown':-1,'final_balance':100,'forked':false}}";
+    breaks(Promise::Balances, &[("negative", &[("history", "", line)])]);
+}

@@ -129,9 +129,20 @@ fn payments_to_invented_addresses_stop_at_the_cap() {
     assert_eq!(pair.taker.lattice.store().addresses() - before, MOST_NEW_PAYEES);
 }
 
-/// The taker stands for the ledger, which closes the account once it has anchored the first flood.
 #[test]
 fn two_keys_cannot_grow_the_history_once_their_account_is_closed() {
+    assert_second_flood_is_refused(true);
+}
+
+/// B27 in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it took them all")]
+fn two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors() {
+    assert_second_flood_is_refused(false);
+}
+
+/// The taker stands for the ledger, which may close the account once it has anchored the first flood.
+fn assert_second_flood_is_refused(closes: bool) {
     let mut pair = Pair::new();
     let (mut head, cent) = (pair.giver.open(CHEAT), pair.pay(1));
     let close = pair.giver.fixture.close(head.account, pair.giver.fixture.address(0));
@@ -140,9 +151,9 @@ fn two_keys_cannot_grow_the_history_once_their_account_is_closed() {
         head = pages(&mut pair.giver, head, MOST_UNANCHORED / 2, |_| cent.clone());
         took_all &= fetches(&mut pair, head, 60);
         let heads = pair.taker.lattice.propose(usize::MAX).heads;
-        assert_eq!(heads.iter().any(|it| it.account == head.account), round == 0);
+        assert_eq!(heads.iter().any(|it| it.account == head.account), round == 0 || !closes);
         pair.taker.anchor(heads);
-        if round == 0 {
+        if round == 0 && closes {
             let closed = pair.taker.extend(head, [close.clone()], None);
             pair.taker.anchor(closed);
         }

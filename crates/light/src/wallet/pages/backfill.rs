@@ -81,6 +81,13 @@ impl Backfill {
 }
 
 impl LightWallet {
+    /// Whether the wallet knows of earlier payments that its history has yet to list.
+    pub fn is_refilling_history(&self) -> bool {
+        let lacks_incomes = !self.payments.unseen.is_empty() || self.payments.hidden_claims_before(u32::MAX).is_some();
+        let is_reading = self.payments.memory.lacking().is_some() || self.pages.current(Purpose::OwnBranch).is_some();
+        is_reading || self.lookups.is_fetching_any() || lacks_incomes && !self.has_history_overflowed()
+    }
+
     pub(super) fn list_old_payment(&mut self, send: BlockId, page: &Run) {
         if let Some(body @ &Body::Send { to, amount, minute, .. }) = page.bodies.last()
             && self.payments.unseen.contains(&send)

@@ -1,0 +1,129 @@
+"""Checks of `history.py` that hold each answer to the exact course of the ledger, where its judge has only bounds.
+
+Each takes the judge, which has read the record, and yields violations.
+"""
+
+import bisect
+import csv
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+Judge = Any
+Violation = tuple[int, str, str]
+
+ROAD_S = 5  # a stall has found a road to the ledger that has been whole for this long
+RECOVERY_S = 150  # the longest documented wait before a wallet signs, after a fault
+
+
+def violations(court: Judge) -> Iterator[Violation]:
+    yield from balances_existed(court)
+    yield from final_balances_advance(court)
+    yield from acceptances_are_checked(court)
+    yield from honest_money_is_not_risky(court)
+    yield from orders_are_served(court)
+
+
+def touched_by_forks(court: Judge) -> set[str]:
+    """The accounts whose provisional balances a fork may have changed."""
+    blocks = [court.end[id] for id in court.tainted]
+    return {block.account for block in blocks} | {block.to for block in blocks} | court.cheats
+
+
+def balances_existed(court: Judge) -> Iterator[Violation]:
+    """Where no fork reaches, a shown balance is one that some block of the chain left, and nothing is lost or owed."""
+    touched = touched_by_forks(court)
+    # An unsaved block may go with its disk. The balances that followed it existed, and are in no dump.
+    lost_at = {court.nodes[name]["address"]: losses[-1]["t"] for name, losses in court.losses.items() if losses}
+    for call in court.answers("accounts/") + court.answers("wallet"):
+        answer, own = call["answer"], court.nodes[call["node"]]["address"]
+        account = call["path"].partition("accounts/")[2] or own
+        money = answer if call["path"].startswith("accounts/") else answer.get("money")
+        if not money or account in touched:
+            continue
+        if money.get("lost") or money.get("owed"):
+            yield court.told(49, "a loss or a debt with no fork behind it", call, money)
+        if money["shown"] in {step.most for step in court.chain[account]}:
+            continue
+        if court.excused(34, "a balance may follow a block that was lost unsaved", call["t"] < lost_at.get(account, 0)):
+            continue
+        is_late = account != own and has_late_money(court, account)
+        if not court.excused(34, "the ledger anchored a receive before its send", is_late):
+            yield court.told(34, "a balance that the account never had", call, money)
+
+
+def has_late_money(court: Judge, account: str) -> bool:
+    receives = (block for block in court.end.values() if block.account == account and block.source in court.end)
+    return any(block.anchored < court.end[block.source].anchored for block in receives)
+
+
+def final_balances_advance(court: Judge) -> Iterator[Violation]:
+    """A node never goes back to the final balance of an earlier checkpoint."""
+    sums: Counter[str] = Counter()
+    left: dict[str, dict[int, int]] = defaultdict(dict)
+    for row in csv.DictReader(court.record.postings):
+        payee = court.end[row["id"]].to if row["id"] in court.end else ""
+        for account, cents in (row["account"], row["change"]), (payee, row["late"]):
+            sums[account] += int(cents or 0)
+            left[account][int(row["checkpoint"])] = sums[account]
+    reached: dict[tuple[str, str], list[tuple[float, int, int]]] = defaultdict(lambda: [(0, 0, 0)])
+    for call in court.answers("accounts/"):
+        account = call["path"].partition("/")[2]
+        steps = reached[call["node"], account]
+        _, least, disk = steps[bisect.bisect(steps, (call["t0"],)) - 1]
+        numbers = [number for number, cents in left[account].items() if cents == call["answer"]["final_balance"]]
+        if later := [number for number in numbers if number >= least]:
+            steps.append((call["t"], max(steps[-1][1], min(later)), call["disk"]))
+        elif numbers:
+            is_anothers = account != court.nodes[call["node"]]["address"]
+            if not (is_anothers and disk != call["disk"] and court.is_unaware(18, call)):
+                yield court.told(18, "a final balance went back to an earlier checkpoint's", call)
+
+
+def sales(court: Judge) -> list[Any]:
+    """Each answer that gives advice on a payment."""
+    return [s for s in court.sightings if s.entry and s.entry["direction"] == "in" and not s.entry["repays"]]
+
+
+def acceptances_are_checked(court: Judge) -> Iterator[Violation]:
+    """While a road to the ledger is whole, no advice turns to "Hand it over" unchecked, or for finally spent money."""
+    anchors = {(block.account, block.seq): block.anchored for block in court.end.values() if block.anchored}
+    statuses = court.answers("status")
+    accepted, waited_at = set(), {}
+    for s in sales(court):
+        block, key = court.end.get(s.id), (s.node, s.id)
+        if not block or s.final or key in accepted:
+            continue
+        if s.entry["advice"] != "accept":
+            waited_at[key] = s.call["t0"]
+            continue
+        accepted.add(key)
+        since = waited_at.get(key, court.ordered_at(block))
+        if "ledger" not in court.in_reach(s.node, since - ROAD_S, s.call["t"]):
+            continue
+        if s.entry["check"] == "unchecked":
+            yield court.told(53, "hand it over, unchecked, with the ledger in reach", s.call, s.entry)
+        signed = max((call["answer"]["checkpoint"] for call in statuses if call["t"] < since - ROAD_S), default=0)
+        if block.verdict == "lost" and anchors.get((block.account, block.seq), signed + 1) <= signed:
+            yield court.told(75, "hand it over, for money that is finally spent", s.call, s.entry)
+
+
+def honest_money_is_not_risky(court: Judge) -> Iterator[Violation]:
+    """Risky rests on evidence. The limit is a reason too, and so is a payment that a lost disk may have claimed."""
+    for s in sales(court):
+        entry, block = s.entry, court.end.get(s.id)
+        if entry["advice"] != "risky" or not block or block.account not in court.owner or court.has_cheat_behind(s.id):
+            continue
+        is_old = entry["check"] == "maybe-claimed" and not s.call["disk"] and not court.nodes[s.node]["cheat"]
+        if is_old or entry["check"] in ("failed", "outdated") or entry["origin"] == "untraced":
+            yield court.told(132, f"honest money is Risky ({entry['check']}, {entry['origin']})", s.call, entry)
+
+
+def orders_are_served(court: Judge) -> Iterator[Violation]:
+    """A client gives up on a 503 only near a fault."""
+    for tries in court.given_up():
+        last = tries[-1]
+        if last["answer"].get("code") == "waiting" and court.nodes[last["node"]]["address"] in touched_by_forks(court):
+            court.excused(22, "an order was given up behind a send that waits for a cheat's money")
+        elif "ledger" in court.in_reach(last["node"], last["t"] - RECOVERY_S, last["t"]):
+            yield court.told(22, "an order was given up, long after the last fault on its road", last)
