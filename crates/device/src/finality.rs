@@ -38,6 +38,8 @@ pub(crate) struct EarlierFinality {
     is_old_disk: bool,
     /// The same, for the whole of this run.
     was_old_disk: bool,
+    /// Whether the run began on an empty disk.
+    was_empty: bool,
     /// Some while that withholds her balance, and she may sign.
     awaits_root: Option<returned_claims::Wait>,
     /// Some from then until no receive of hers waits for its money.
@@ -133,10 +135,10 @@ impl<D: Disk> Device<D> {
     pub(crate) fn note_what_disk_had(&mut self) {
         let seq = self.role.view().last_block().map_or(0, |last| last.seq);
         let root = self.state_root().map_or(0, |root| root.number);
-        let is_judging_again = self.lacks_repeated_leaf();
+        let (is_judging_again, was_empty) = (self.lacks_repeated_leaf(), !self.role.view().is_caught_up());
         if let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account {
             (earlier.is_judging_again, earlier.has_overruled) = (is_judging_again, owner.has_overruled());
-            (earlier.seq_at_start, earlier.root_at_start) = (seq, root);
+            (earlier.seq_at_start, earlier.root_at_start, earlier.was_empty) = (seq, root, was_empty);
         }
         self.read_old_disk_record();
     }

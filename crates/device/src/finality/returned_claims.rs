@@ -70,7 +70,9 @@ impl<D: Disk> Device<D> {
     /// Whether an old disk is within the time that it gets to fetch its proofs again.
     pub(super) fn is_recovering_proofs(&self) -> bool {
         let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
-        earlier.is_old_disk && earlier.awaits_income.as_ref().is_some_and(|wait| !wait.is_long)
+        // A whole village may get new phones at once, and their proofs would then keep out their balances.
+        let must_give_way = earlier.was_empty && self.role.wallet().is_some_and(|wallet| wallet.is_route_congested());
+        earlier.is_old_disk && !must_give_way && earlier.awaits_income.as_ref().is_some_and(|wait| !wait.is_long)
     }
 
     /// Whether a payment may be `waiting` only for want of what the lost disk had.

@@ -632,8 +632,16 @@ fn honest_confirmed_money_stays_shown_when_the_road_opens() {
     }
 }
 
-/// Beside the kiosk she proves an income and spends some of it. She then starts on an old disk, four slow links away.
-fn assert_proved_payments_never_wait_again(restarts: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    OldDisk,
+    OldDiskAndRestart,
+    EmptyDiskOnFastRoute,
+    EmptyDisk,
+}
+
+/// Beside the kiosk she proves an income and spends some of it. The fault then strikes four slow links away.
+fn assert_proved_payments_never_wait_again(fault: Fault) {
     let mut mesh = Mesh::new("LGlllll");
     let (payer, trader, road) = (7, 8, [KIOSK, 4, 5, 6, STALL]);
     let old = mesh.backup(STALL);
@@ -646,31 +654,52 @@ fn assert_proved_payments_never_wait_again(restarts: bool) {
     let paid = mesh.pay(STALL, KIOSK, BALANCE + 1);
     mesh.within(5, |mesh| mesh.is_applied(KIOSK, &paid));
 
-    mesh.start_from(STALL, old);
-    mesh.limit_rate(4, 5, 3000);
+    if matches!(fault, Fault::OldDisk | Fault::OldDiskAndRestart) {
+        mesh.start_from(STALL, old);
+    } else {
+        mesh.lose_disk(STALL);
+        mesh[STALL].overrule_wait().unwrap();
+    }
+    if fault != Fault::EmptyDiskOnFastRoute {
+        mesh.limit_rate(4, 5, 3000);
+        mesh.delay(4, 5, std::time::Duration::from_secs(3));
+    }
     mesh.chain(&road);
     let has_caught_up = |mesh: &mut Mesh| {
         for send in [income, paid] {
-            assert!(mesh.verdict(STALL, &send) != Some(Verdict::Waiting) || !mesh[STALL].may_show_provisional(&send));
+            let waits = mesh.verdict(STALL, &send) == Some(Verdict::Waiting);
+            assert!(!waits || !mesh[STALL].may_show_provisional(&send), "a proof is gone");
         }
-        assert!(!mesh[STALL].has_compared() || mesh.balance(STALL) == PRICE - 1);
+        assert!(!mesh[STALL].has_compared() || mesh.balance(STALL) == PRICE - 1, "a proof is gone");
         mesh[STALL].has_compared()
     };
-    if restarts {
+    if fault == Fault::OldDiskAndRestart {
         mesh.within(60, |mesh| !has_caught_up(mesh) && confirmed(mesh, STALL, &income).is_some());
         assert!(mesh[STALL].keep_all());
         mesh.cut_power(STALL);
         mesh.join(6, STALL);
     }
-    mesh.within(60, has_caught_up);
+    mesh.within(100, has_caught_up);
 }
 
 #[test]
 fn proved_payments_do_not_wait_again_on_an_old_disk() {
-    assert_proved_payments_never_wait_again(false);
+    assert_proved_payments_never_wait_again(Fault::OldDisk);
 }
 
 #[test]
 fn proved_payments_do_not_wait_again_if_the_old_disk_restarts_before_it_has_their_proofs() {
-    assert_proved_payments_never_wait_again(true);
+    assert_proved_payments_never_wait_again(Fault::OldDiskAndRestart);
+}
+
+#[test]
+fn proved_payments_do_not_wait_again_on_an_empty_disk() {
+    assert_proved_payments_never_wait_again(Fault::EmptyDiskOnFastRoute);
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a proof is gone")]
+fn proved_payments_do_not_wait_again_on_an_empty_disk_behind_a_congested_route() {
+    assert_proved_payments_never_wait_again(Fault::EmptyDisk);
 }

@@ -224,3 +224,20 @@ fn a_cut_off_old_disk_does_not_deny_a_rejected_income_that_it_had_shown() {
     mesh.throughout(200, |mesh| !denies(mesh, &loser));
     assert!(mesh[WALLET].has_compared());
 }
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "some are not listed")]
+fn every_income_that_was_rejected_while_she_was_away_is_listed() {
+    let are_listed = |count: usize| {
+        let mut mesh = Mesh::new("LGl");
+        let rejected = Vec::from_iter((0..count).map(|_| lost_send(&mut mesh, STRANGER, WALLET)));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        mesh.wait(600);
+        rejected.iter().all(|send| mesh[WALLET].payment(send).is_some())
+    };
+    assert!(are_listed(20), "the control");
+    assert!(are_listed(40), "some are not listed");
+}

@@ -567,4 +567,5 @@ fn a_final_income_is_listed_soon_after_a_long_cut_ends() {
     mesh.delay(GATEWAY, kiosk, std::time::Duration::from_secs(1));
     mesh.join(GATEWAY, kiosk);
     mesh.within(300, |mesh| mesh.is_final(WALLET, &income));
+    assert!(!mesh[WALLET].light_wallet().unwrap().is_refilling_history());
 }

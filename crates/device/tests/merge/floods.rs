@@ -131,14 +131,15 @@ fn phones_with_different_dead_branches_exchange_all_else_fall_quiet_and_take_wha
     assert_falls_quiet(&mut mesh);
 }
 
-/// Neither knows the cheat's account, so neither may deny a block of it.
 #[test]
-fn phones_with_different_dead_branches_know_that_they_lack_blocks() {
-    let (mut mesh, _) = valleys_with_different_branches();
+fn phones_with_different_dead_branches_deny_no_block_of_that_account() {
+    let (mut mesh, heads) = valleys_with_different_branches();
     mesh.join(0, 1, FAST);
     assert_falls_quiet(&mut mesh);
     for phone in [0, 1] {
-        assert!(mesh.phones[phone].lattice().is_refused(account(&mesh, phone, CHEAT)));
+        let [cheats, mules] = [heads[0], SHARED.heads[&MULE]].map(|head| BlockId { seq: head.seq + 1, ..head });
+        assert_eq!(mesh.phones[phone].look_up_payment(&cheats), kestrel_device::Lookup::Pending);
+        assert!(!mesh.phones[phone].refuses_blocks_of(&mules.account));
     }
 }
 

@@ -131,10 +131,15 @@ impl LightWallet {
     /// Ends the first pass once nothing more can be asked for at once.
     pub(in crate::wallet) fn poll_first_proofs(&mut self, clock: &Clock) {
         if self.confirmations.proofs.is_first_pass {
-            let is_prompt = self.queries.congestion().is_zero();
+            let is_prompt = !self.is_route_congested();
             let has_more = self.claims_want().is_some() || is_prompt && !self.proof_wants(clock).is_empty();
             self.confirmations.proofs.is_first_pass = has_more && self.reach.is_working;
         }
+    }
+
+    /// Whether answers have lately been slow.
+    pub fn is_route_congested(&self) -> bool {
+        !self.queries.congestion().is_zero()
     }
 
     /// The device says whether it is getting back what a lost disk had.
