@@ -273,6 +273,12 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Closing a phone cuts off those behind it](closed-relay.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
+| | [A balance dipped when the road opened](balance-dips-when-the-road-opens.md) |
+| | [Proved payments waited again on an old disk](proofs-after-a-lost-disk.md) |
+| | [A history lacked a final income long after the road opened](history-after-a-long-cut.md) |
+| | [A full node told balances from incomplete chains](balances-from-incomplete-chains.md) |
+| | [Two more denials without evidence](denials-without-evidence.md) |
+| | [The checks' excuses hid bugs](narrower-excuses.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |

@@ -101,14 +101,21 @@ impl<D: Disk> Device<D> {
         self.has_compared_chain() && !is_behind
     }
 
+    /// Whether its disk has been proved old, and it still lacks checkpoints by which it may have told others' balances.
+    pub fn lacks_lost_checkpoints(&self) -> bool {
+        self.account.as_ref().is_some_and(|it| it.earlier_finality.is_old_disk) && self.lacks_earlier_finality()
+    }
+
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
         if self.is_behind_other_role() && (self.was_final_in_other_role(send) || !self.is_new_payment(send)) {
             return false;
         }
+        if self.may_have_been_decided(send) {
+            return false;
+        }
         let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
-        let may_have_known_more = self.may_have_been_reopened(send) || self.may_have_been_decided(send) || is_unproved;
-        let is_level = !self.lacks_earlier_finality() && !may_have_known_more;
+        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send) && !is_unproved;
         let has_voided_proof = self.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
         self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
     }

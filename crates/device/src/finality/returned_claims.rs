@@ -77,7 +77,11 @@ impl<D: Disk> Device<D> {
 
     /// Whether a payment may be `waiting` only for want of what the lost disk had.
     pub(super) fn may_have_been_decided(&self, send: &BlockId) -> bool {
-        self.awaits_income() && self.payment(send).is_some_and(|judgement| judgement.verdict == Verdict::Waiting)
+        let Some(account) = self.account.as_ref().filter(|_| self.awaits_income()) else { return false };
+        let Some(payment) = self.role.view().payment(send) else { return false };
+        let own_seq = if send.account == self.cx.identity.address() { Some(send.seq) } else { payment.claimed_at };
+        let is_earlier = own_seq.is_some_and(|seq| seq <= account.earlier_finality.seq_at_start);
+        is_earlier && payment.judgement.verdict == Verdict::Waiting
     }
 
     pub(super) fn poll_awaited_income(&mut self) {

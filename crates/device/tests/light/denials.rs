@@ -210,14 +210,14 @@ fn a_cut_off_old_disk_does_not_deny_a_rejected_income_that_it_had_shown() {
     let (neighbour, payer) = (3, 4);
     let mut mesh = Mesh::new("LGll");
     let old = mesh.backup(WALLET);
+    mesh.join(WALLET, neighbour);
+    let paid = mesh.pay(WALLET, neighbour, 1);
+    mesh.within(10, |mesh| mesh.is_saved(WALLET, &paid));
+    mesh.cut_off(WALLET);
     let loser = lost_send(&mut mesh, payer, WALLET);
     mesh.publish_to(GATEWAY);
     mesh.join(GATEWAY, WALLET);
     mesh.within(30, |mesh| matches!(mesh[WALLET].look_up_payment(&loser), Lookup::Found(_)));
-    mesh.cut_off(WALLET);
-    mesh.join(WALLET, neighbour);
-    let paid = mesh.pay(WALLET, neighbour, 1);
-    mesh.within(10, |mesh| mesh.is_saved(WALLET, &paid));
 
     mesh.start_from(WALLET, old);
     mesh.join(WALLET, neighbour);

@@ -541,25 +541,27 @@ fn nor_does_it_if_her_history_is_not_whole() {
 /// Her settled claim comes back while the only full node in reach lacks its send.
 #[test]
 fn a_final_income_is_listed_soon_after_a_long_cut_ends() {
-    let (kiosk, payer) = (3, 4);
-    let mut mesh = Mesh::new("LGlG");
+    let (kiosk, payer) = (2, STRANGER);
+    let mut mesh = Mesh::new("LGGl");
     let income = mesh.town.pay(payer, WALLET, 500);
     (0..20).for_each(|_| _ = mesh.town.send(payer, GATEWAY, 1));
     mesh.town.anchor();
     [LEDGER, GATEWAY].into_iter().for_each(|node| mesh.publish_to(node));
     mesh.lose_disk(WALLET);
     mesh.meddle(move |_, _, message| match &message {
-        kestrel_device::Message::Light(kestrel_light::Message::Report(_, report))
+        Message::Light(kestrel_light::Message::Report(_, report))
             if report.evidence.runs.iter().any(|run| run.account == income.account) =>
         {
             Vec::new()
         }
+        Message::Light(kestrel_light::Message::Supply(..)) => Vec::new(),
         _ => vec![message],
     });
     mesh.chain(&[LEDGER, GATEWAY, WALLET]);
     mesh.within(30, |mesh| mesh[WALLET].view().unwrap().head().is_some_and(|head| head.seq == 2));
     mesh.cut_off(WALLET);
     mesh.stop_meddling();
+    assert_eq!((mesh[WALLET].payment(&income), mesh[kiosk].payment(&income)), (None, None));
     mesh.join(WALLET, kiosk);
     mesh.throughout(3 * 3600, |mesh| mesh[WALLET].payment(&income).is_none());
     assert!(mesh[WALLET].light_wallet().unwrap().is_refilling_history());

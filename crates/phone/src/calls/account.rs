@@ -40,6 +40,7 @@ impl Phone {
             let may_lack_it = !is_known && device.is_behind();
             if !may_answer
                 || may_lack_it
+                || device.lacks_lost_checkpoints()
                 || device.has_gone_back_in_time()
                 || device.has_stand_in() && is_beyond_stand_in
             {

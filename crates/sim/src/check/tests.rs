@@ -143,7 +143,9 @@ fn a_saved_payment_must_be_on_two_devices_and_stay() {
         ],
     );
     let wiped = ("history", "", "{'t':7,'node':'a','event':'disk-lost'}");
-    assert_eq!(judge(&[("history", "", forgot), wiped]).breaches, []);
+    breaks(Promise::Finality, &[("denied it", &[("history", "", forgot), wiped])]);
+    let cut_off = ("history", "", "{'t':7,'node':'a','event':'ledger-path','open':false}");
+    assert_eq!(judge(&[("history", "", forgot), wiped, cut_off]).breaches, []);
 }
 
 #[test]

@@ -149,7 +149,7 @@ impl LightWallet {
 
     /// Whether a node in reach has yet to be asked for a proof that the lost disk may have had.
     pub fn has_proofs_to_recover(&self, clock: &Clock) -> bool {
-        self.confirmations.proofs.is_recovering && self.reach.has_route_to_try && !self.proof_wants(clock).is_empty()
+        self.confirmations.proofs.is_recovering && self.reach.claimed.is_some() && !self.proof_wants(clock).is_empty()
     }
 
     /// Whether the proved balance is about to rise, since claims have just come back.
