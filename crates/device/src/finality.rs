@@ -142,7 +142,7 @@ impl<D: Disk> Device<D> {
     pub(crate) fn note_what_disk_had(&mut self) {
         let seq = self.role.view().last_block().map_or(0, |last| last.seq);
         let root = self.state_root().map_or(0, |root| root.number);
-        let (is_judging_again, was_empty) = (self.lacks_repeated_leaf(), !self.role.view().is_caught_up());
+        let (is_judging_again, was_empty) = (self.lacks_repeated_leaf(), seq == 0 && root == 0);
         if let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account {
             (earlier.is_judging_again, earlier.has_overruled) = (is_judging_again, owner.has_overruled());
             (earlier.seq_at_start, earlier.root_at_start, earlier.was_empty) = (seq, root, was_empty);

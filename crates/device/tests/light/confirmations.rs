@@ -668,7 +668,11 @@ fn assert_proved_payments_never_wait_again(fault: Fault) {
     let has_caught_up = |mesh: &mut Mesh| {
         for send in [income, paid] {
             let waits = mesh.verdict(STALL, &send) == Some(Verdict::Waiting);
-            assert!(!waits || !mesh[STALL].may_show_provisional(&send), "a proof is gone");
+            assert!(
+                !waits || !mesh[STALL].may_show_provisional(&send),
+                "a proof is gone at {:?}: {send:?}",
+                mesh.uptime(STALL)
+            );
         }
         assert!(!mesh[STALL].has_compared() || mesh.balance(STALL) == PRICE - 1, "a proof is gone");
         mesh[STALL].has_compared()

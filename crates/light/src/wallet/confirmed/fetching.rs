@@ -147,9 +147,11 @@ impl LightWallet {
         self.confirmations.proofs.is_recovering = is_recovering;
     }
 
-    /// Whether a node in reach has yet to be asked for a proof that the lost disk may have had.
+    /// Whether a certified node has yet to be asked for a proof that the lost disk may have had.
     pub fn has_proofs_to_recover(&self, clock: &Clock) -> bool {
-        self.confirmations.proofs.is_recovering && self.reach.claimed.is_some() && !self.proof_wants(clock).is_empty()
+        // A slow route comes and goes under a large proof.
+        let has_node = self.reach.claimed.is_some() || self.certified_head().is_some();
+        self.confirmations.proofs.is_recovering && has_node && !self.proof_wants(clock).is_empty()
     }
 
     /// Whether the proved balance is about to rise, since claims have just come back.
