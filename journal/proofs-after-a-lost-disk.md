@@ -11,6 +11,8 @@ An earlier `waiting` verdict is also withheld, on both roles, while a returned c
 
 **What failed.** The first version treated an empty disk alike. In `returning_uplink.rs`, 250 wallets that were restored at once then told no balances within two minutes. An empty disk now gives way when its route is congested.
 
+**Still open.** Behind a link that also delays by 3 s, an old disk may show the owner's own send as `waiting`. Waiting on while the route is away did not cure that, and nor did waiting for the send to be judged after its income.
+
 **Cost.** Up to 512 KB after each lost disk. The owner may sign meanwhile, and new payments are shown.
 
-**Tests.** The four `proved_payments_do_not_wait_again…`, one of which is expected to fail, and the case `proved_payments_wait_again_on_an_old_disk`.
+**Tests.** The five `proved_payments_do_not_wait_again…`, two of which are expected to fail, and the case `proved_payments_wait_again_on_an_old_disk`.

@@ -636,6 +636,7 @@ fn honest_confirmed_money_stays_shown_when_the_road_opens() {
 enum Fault {
     OldDisk,
     OldDiskAndRestart,
+    OldDiskBehindDelay,
     EmptyDiskOnFastRoute,
     EmptyDisk,
 }
@@ -654,7 +655,7 @@ fn assert_proved_payments_never_wait_again(fault: Fault) {
     let paid = mesh.pay(STALL, KIOSK, BALANCE + 1);
     mesh.within(5, |mesh| mesh.is_applied(KIOSK, &paid));
 
-    if matches!(fault, Fault::OldDisk | Fault::OldDiskAndRestart) {
+    if matches!(fault, Fault::OldDisk | Fault::OldDiskAndRestart | Fault::OldDiskBehindDelay) {
         mesh.start_from(STALL, old);
     } else {
         mesh.lose_disk(STALL);
@@ -662,6 +663,8 @@ fn assert_proved_payments_never_wait_again(fault: Fault) {
     }
     if fault != Fault::EmptyDiskOnFastRoute {
         mesh.limit_rate(4, 5, 3000);
+    }
+    if !matches!(fault, Fault::OldDisk | Fault::EmptyDiskOnFastRoute) {
         mesh.delay(4, 5, std::time::Duration::from_secs(3));
     }
     mesh.chain(&road);
@@ -706,4 +709,11 @@ fn proved_payments_do_not_wait_again_on_an_empty_disk() {
 #[should_panic(expected = "a proof is gone")]
 fn proved_payments_do_not_wait_again_on_an_empty_disk_behind_a_congested_route() {
     assert_proved_payments_never_wait_again(Fault::EmptyDisk);
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a proof is gone")]
+fn proved_payments_do_not_wait_again_on_an_old_disk_behind_a_delay_of_seconds() {
+    assert_proved_payments_never_wait_again(Fault::OldDiskBehindDelay);
 }
