@@ -103,7 +103,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether its disk has been proved old, and it still lacks checkpoints by which it may have told others' balances.
     pub fn lacks_lost_checkpoints(&self) -> bool {
-        self.account.as_ref().is_some_and(|it| it.earlier_finality.is_old_disk) && self.lacks_earlier_finality()
+        self.account.as_ref().is_some_and(|it| it.earlier_finality.awaits_any_root()) && self.lacks_earlier_finality()
     }
 
     /// Whether it may say that this payment, which it holds, is not final.
@@ -123,7 +123,8 @@ impl<D: Disk> Device<D> {
     /// Whether a light wallet has lost a disk, and has not heard a certified node since. The owner's chain
     /// does not bring back a payment that she had not claimed, or a send of hers that has lost.
     pub(crate) fn may_have_lost_payments(&self) -> bool {
-        let was_old_disk = self.account.as_ref().is_some_and(|account| account.earlier_finality.was_old_disk);
+        let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return false };
+        let was_old_disk = earlier.was_old_disk || earlier.guarded_root > 0;
         was_old_disk && self.role.wallet().is_some_and(|wallet| wallet.certified_head().is_none())
     }
 
