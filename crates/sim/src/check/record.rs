@@ -309,11 +309,6 @@ impl NodeLog {
             && !self.crashes.iter().chain(&self.disks_lost).any(|crash| (earlier.0..later.1).contains(crash))
     }
 
-    /// The same, but only a lost disk counts. What a node has called final outlasts any crash.
-    pub fn keeps_disk(&self, earlier: (f64, f64), later: (f64, f64)) -> bool {
-        earlier.1 < later.0 && !self.disks_lost.iter().any(|lost| (earlier.0..later.1).contains(lost))
-    }
-
     /// How many disks the node had lost by this time.
     pub fn disk_at(&self, t: f64) -> usize {
         self.disks_lost.partition_point(|lost| *lost <= t)
