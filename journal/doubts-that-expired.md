@@ -25,6 +25,6 @@ and `spent_money_is_not_accepted_after_half_an_hour…`, which was expected to f
 **Cost against a973a480.** An honest payment that such a wait held up is Risky and unclaimed, where it was accepted. Beside the bridge, new payments wait for the whole merge.
 
 **What remains.**
-- A restart forgets these doubts, and a stand-in's still end with its wait. Each has a test in `behind.rs` that is expected to fail.
+- A restart forgot these doubts, and a stand-in's ended with its wait. Both were [cured later](durable-doubts.md).
 - Any whole large bundle counts as the awaited one, even another peer's. This was only read.
 - A payment that is first seen after the wait has run out is judged as in a cut-off village. That is the price of bounding a liar.

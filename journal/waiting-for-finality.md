@@ -19,6 +19,6 @@ The device tests' mesh now begins a minute after its links to the ledger have go
 Tests that need the earlier timing use `Mesh::just_cut_off`. The test of two gateways was expected to fail, and now passes. It looks at the advice and no longer at the claim.
 
 **Cost.**
-- A connected stall waits for finality, and not only for its check.
+- A connected stall waits for finality, and not only for its check. Beside a gateway whose uplink has a delay of 0.3 s, the median of 15 sales went from 0.09 s at a973a480 to 1.3 s, and the longest from 0.45 s to 2.7 s. That was one run of a debug build, on a very busy machine.
 - If the ledger is linked and signs nothing, or a liar claims a route to it, each sale waits 60 s.
 - A sale in the first minute after a cut waits for the rest of that minute.

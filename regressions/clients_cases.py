@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import rig
 from rigs.cases import case, main
 from rigs.waiting import need, poll
-from rigs.world import GRANT, has, pay_often, running, settled
+from rigs.world import GRANT, has, pay_often, running, settled, told
 
 PIN = "2468"
 
@@ -472,6 +472,32 @@ def till_counts_a_rejected_part_as_paid(binary, trigger):
         s.see_final(honest.pay(s, 500, request=name))
         answers = [(it["paid"], it["advice"]) for it in (so_far, tills_answer(s, "rice", 2000))]
         return answers == [(1500, None), (2000, "accept")], f"the till says {answers}"
+
+
+def sell_by_code(payer, stall, cents):
+    """One whole sale with no radio. Returns the stall's history entry."""
+    key = f"sale{cents}"
+    name = show_request(stall, payer, key, cents)
+    payment = payer.order(stall, cents, until=(201, 202), request=name)[1]["id"]
+    status, answer = scan(stall, payer.call(f"history/{payment}/code")["frames"])
+    assert status == 200, answer
+    assert scan(payer, answer["reply"])[1]["kind"] == "receipt"
+    poll(lambda: till(stall, key, cents), lambda sale: sale.get("advice") == "accept", 45)
+    return stall.entry(payment)
+
+
+@case
+def full_stall_calls_an_honest_code_risky(binary, trigger):
+    """Nobody has a radio, and nobody cheats. A trader with 1.00 settled sells for 0.50 and for 20.00, and pays a full
+    stall 10.00. In the control she has not made the small sale."""
+    with running(binary, "p-G x-G y-G fs-G", grants={"p": 100}) as mesh:
+        trader, small, large, stall = phones = mesh["p x y fs"]
+        out_of_range(mesh, "p-G x-G y-G fs-G", *phones)
+        if trigger:
+            assert sell_by_code(small, trader, 50)["advice"] == "accept"
+        assert sell_by_code(large, trader, 2000)["advice"] == "accept"
+        entry = sell_by_code(trader, stall, 1000)
+        return entry["advice"] == "accept", f"the stall is told {told(entry)}, and withheld is {entry['withheld']}"
 
 
 if __name__ == "__main__":

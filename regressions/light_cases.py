@@ -173,5 +173,40 @@ def history_lacks_a_final_income_long_after_the_road_opens(binary, trigger):
         return later, f"listed within 50 s: {in_time}; an hour later: {later}; her route is {stall.status()['route']}"
 
 
+@case
+def kiosk_with_any_newer_root_takes_its_warning_back(binary, trigger):
+    """A cut-off kiosk warns of a replay, and is restarted. With the trigger it has meanwhile met a full phone that left
+    town a little later than it did, though still before the cheat spent his money there."""
+    with running(binary, "F-G s-F b-F t-G t-b t'-G t'-s fo-G fo-F", grants={"t": 5000}) as mesh:
+        kiosk, gateway, stall, villager, cheat, old_copy, other = mesh["F G s b t t' fo"]
+        mesh.cut("F-G b-F t-b t'-G t'-s fo-F")
+        mesh.pass_hours(1)
+        other.see_final(other.pay(gateway, 1))
+        settled(other, gateway)
+        time.sleep(3)
+        mesh.cut("fo-G")
+        spend_in_town(mesh, cheat, gateway)
+        mesh.heal("t-b")
+        villager.advice(cheat.pay(villager, 10))
+        mesh.cut("t-b")
+        mesh.pass_hours(1)
+        mesh.heal("b-F")
+        time.sleep(15)
+        mesh.heal("t'-s")
+        replay = old_copy.pay(stall, 5000)
+        before = stall.advice(replay)
+        assert before.get("check") == "failed", f"the kiosk gave no warning: {told(before)}"
+        mesh.cut("b-F")
+        if trigger:
+            mesh.heal("fo-F")
+            need(lambda: kiosk.status()["checkpoint"] == other.status()["checkpoint"], "checkpoint")
+            time.sleep(5)
+        kiosk.restart()
+        after = poll(lambda: stall.entry(replay), is_accepted, 40)
+        mesh.heal("F-G")
+        end = stall.see_final(replay)["verdict"]
+        return not is_accepted(after), f"the replay gets {told(before)}, then {told(after)}, and ends {end}"
+
+
 if __name__ == "__main__":
     main()

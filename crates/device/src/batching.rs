@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Day};
+use kestrel_lattice::{Address, BlockId, Day};
 use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
@@ -15,6 +15,8 @@ use crate::Device;
 pub(crate) struct Calendar {
     /// None until the device has been told the time of day.
     pub today: Option<Day>,
+    /// The same in minutes since 1970.
+    pub minute: Option<u32>,
     /// The first day that this run has seen.
     started_on: Option<Day>,
     /// The last request that the owner has read, if it offers a day.
@@ -82,15 +84,16 @@ impl<D: Disk> Device<D> {
     }
 
     /// Records that she has accepted a send. The send is durable first, and the entry before any client hears of it.
-    pub(crate) fn log_batched(&mut self, entry: LogEntry) -> Result<(), Refusal> {
+    pub(crate) fn log_batched(&mut self, send: BlockId) -> Result<(), Refusal> {
         if !self.role.is_durable() {
             self.keep_all();
         }
         let account = self.account.as_mut().expect("only an owner accepts");
-        if !self.cx.is_sound() || account.write(self.role.network(), entry).is_err() {
+        if !self.cx.is_sound() || account.write(self.role.network(), LogEntry::Batched(send)).is_err() {
             return Err(Refusal::StorageFull);
         }
         (account.has_signed, self.sleep.has_news) = (true, true);
+        self.guard_batched(Some(send.hash));
         self.cx.clock.wake_after(Timer::EndOfDay);
         Ok(())
     }

@@ -9,7 +9,8 @@ use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody,
 use kestrel_light::LightWallet;
 use kestrel_proof::{Builder, Conflict, ConflictingPair, Evidence, FullProver, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
-use kestrel_wallet::full::{FullAccount, Warnings};
+use kestrel_wallet::advice::Warnings;
+use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, Loss, View};
 
 use crate::role_files::{ROOTS_FILE, log_name, read_log, stand_in_log};

@@ -315,6 +315,10 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= self.cx.failure.is_some();
         let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
         owner.review_history(&*self.role.view(), listing, is_durable);
+        if self.log_for_advice() {
+            self.sync_signed();
+            self.sleep.has_news = true;
+        }
         if is_complete {
             self.note_readiness_for_requests();
             if self.review_unpaid_sales() {
@@ -505,7 +509,7 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return false };
         let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return false };
         let is_signed = match receive {
-            LogEntry::Batched(_) => self.log_batched(receive).is_ok(),
+            LogEntry::Batched(send) => self.log_batched(send).is_ok(),
             _ => self.sign(receive).is_ok(),
         };
         if !is_signed {
@@ -551,7 +555,8 @@ impl<D: Disk> Device<D> {
             self.requests.note_claim(&*self.role.view(), send);
         }
         account.owner.note_new_block(&*self.role.view(), id, block);
-        let mut entries = account.owner.entries_before(&*self.role.view(), block);
+        let mut entries = account.owner.unlogged_for_advice();
+        entries.extend(account.owner.entries_before(&*self.role.view(), block));
         entries.push(entry);
         for entry in entries {
             if !self.cx.is_sound() || account.write(network, entry).is_err() {

@@ -31,6 +31,7 @@ impl<D: Disk> Device<D> {
 /// Drops what later entries say again, and the second signature of a settled block. That serves only to bundle it.
 fn thin(view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
     let (mut kept, mut saved_later, mut has_later_state) = (Vec::new(), None::<BlockId>, false);
+    let mut has_later_reach = false;
     for mut entry in entries.into_iter().rev() {
         match &mut entry {
             LogEntry::Signed { block, signature, .. } if view.unanchored(&view.network().id(block)).is_none() => {
@@ -40,6 +41,8 @@ fn thin(view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
             LogEntry::Saved { id, except, .. } if except.is_empty() => saved_later = Some(*id),
             LogEntry::Chain(_) if has_later_state => continue,
             LogEntry::Chain(_) => has_later_state = true,
+            LogEntry::Nearby(_) if has_later_reach => continue,
+            LogEntry::Nearby(_) => has_later_reach = true,
             _ => {}
         }
         kept.push(entry);

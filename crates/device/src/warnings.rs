@@ -13,7 +13,7 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_light::LightWallet;
 use kestrel_proof::Conflict;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
-use kestrel_wallet::full::Warnings;
+use kestrel_wallet::advice::Warnings;
 use kestrel_wallet::{Check, View};
 use serde::{Deserialize, Serialize};
 

@@ -10,9 +10,9 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_sync::{Clock, Meter, Timer};
 
-use crate::finality_wait::FinalityWaits;
+use crate::advice::{Basis, Doubts, Reach, Waits};
 use crate::provenance::Origin;
-use crate::{Check, LedgerReach, Trace, View};
+use crate::{Check, Trace, View};
 
 /// So many payments are traced at a time, so that a heap of small ones cannot hold up the rest.
 const TRACED_AT_ONCE: usize = 256;
@@ -34,7 +34,8 @@ pub(crate) struct Claims {
     /// Whether one of `withheld` had a pending check then.
     awaits_check: bool,
     rate: Meter,
-    pub finality_waits: FinalityWaits,
+    pub waits: Waits,
+    pub doubts: Doubts,
 }
 
 impl Claims {
@@ -47,7 +48,8 @@ impl Claims {
             withheld_as_of: (0, Duration::ZERO),
             awaits_check: false,
             rate: Meter::new(BURST, Timer::ClaimRefill.period()),
-            finality_waits: FinalityWaits::default(),
+            waits: Waits::default(),
+            doubts: Doubts::default(),
         }
     }
 
@@ -66,10 +68,33 @@ impl Claims {
         self.withheld.contains(send)
     }
 
-    /// See [`FinalityWaits::poll`].
-    pub fn follow_ledger(&mut self, clock: &Clock, reach: LedgerReach) {
+    /// See [`Waits::poll`].
+    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) {
         let unclaimed = self.untraced.iter().chain(&self.due).chain(&self.withheld);
-        self.finality_waits.poll(clock, reach, unclaimed.copied());
+        self.waits.poll(clock, reach, unclaimed.copied());
+    }
+
+    /// The store's trace of a payment, with what she remembers of it.
+    pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
+        let mut trace = view.trace(send);
+        trace.check = self.doubts.weigh(view, send, trace.check);
+        let is_interrupted = self.waits.is_check_interrupted(send) && is_claimable(view, send);
+        if trace.check == Check::Unchecked && is_interrupted && view.basis(send) == Basis::Nothing {
+            trace.check = Check::Pending;
+        }
+        trace
+    }
+
+    /// Keeps the doubts that have arisen since the last review, so that none is shown and then forgotten.
+    pub fn note_new_doubts(&mut self, view: &dyn View) {
+        if !self.awaits_check {
+            return;
+        }
+        for send in self.withheld.iter().take(FEW_WITHHELD) {
+            if view.trace(send).check == Check::Unanswered {
+                self.doubts.note(view, *send, Check::Unanswered);
+            }
+        }
     }
 
     /// Has the next review look at a send.
@@ -81,13 +106,13 @@ impl Claims {
     pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
         for send in new {
             if !self.is_due(&send) && !self.is_withheld(&send) && !self.untraced.contains(&send) {
-                self.finality_waits.begin(clock, send);
+                self.waits.begin(clock, send);
             }
             self.due.remove(&send);
             self.withheld.remove(&send);
             self.untraced.insert(send);
         }
-        let revision = view.revision();
+        let revision = view.revision() + u64::from(!self.waits.has_just_started());
         if self.due_as_of != revision {
             self.due_as_of = revision;
             self.untraced.append(&mut self.due);
@@ -108,7 +133,12 @@ impl Claims {
                 self.withheld.insert(send);
                 continue;
             }
-            let trace = if view.is_all_clean() { None } else { Some(view.trace(&send)) };
+            let trace = if view.is_all_clean() { None } else { Some(self.trace(view, &send)) };
+            // A delay that no node has spoken of is for a backlog, which may never come.
+            let is_backlog = |check| check == Check::Delayed && view.basis(&send) == Basis::Nothing;
+            if trace.is_some_and(|trace| trace.check == Check::Unanswered || is_backlog(trace.check)) {
+                self.doubts.note(view, send, Check::Unanswered);
+            }
             match trace {
                 Some(trace) if !is_safe_to_claim(&trace) => {
                     self.awaits_check |=
@@ -163,7 +193,7 @@ pub(crate) fn is_claimable(view: &dyn View, send: &BlockId) -> bool {
 
 /// Whether she claims a payment with this trace by herself.
 pub(crate) fn is_safe_to_claim(trace: &Trace) -> bool {
-    trace.funds.origin == Origin::Clean && matches!(trace.check, Check::Passed | Check::Unchecked)
+    trace.funds.origin == Origin::Clean && trace.check.allows_accepting()
 }
 
 /// Sorts after all of an account's ids.

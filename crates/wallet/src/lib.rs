@@ -21,8 +21,8 @@
 //! Nothing here touches a socket, a file, a clock or a thread.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod advice;
 mod claims;
-mod finality_wait;
 pub mod full;
 pub mod history;
 mod identity;
@@ -42,7 +42,6 @@ pub mod succession;
 mod view;
 mod witness;
 
-pub use finality_wait::LedgerReach;
 pub use identity::{Credential, Identity};
 pub use log::{LogEntry, Loss};
 pub use message::{HeadReply, Keep, Message, Receipt};

@@ -12,6 +12,7 @@
 use kestrel_lattice::{Address, Amount, Block, BlockId, Hash, Signed, Verdict};
 use serde::{Deserialize, Serialize};
 
+use crate::advice::{Doubt, Nearby};
 use crate::note::Sale;
 use crate::{ChainState, Payment};
 
@@ -60,6 +61,12 @@ pub enum LogEntry {
     ForSale(Sale, BlockId, Amount),
     /// The later blocks are from a version that leaves [order tags](crate::order_tag) with its witnesses.
     Tagging,
+    /// From now on, the best node that has been in reach in the last minute.
+    Nearby(Nearby),
+    /// She holds this against a payment to her.
+    Doubt(BlockId, Doubt),
+    /// A disk that is since lost may have accepted payments of any minute before this, and left no receive elsewhere.
+    SalesForgotten(u32),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

@@ -4,8 +4,9 @@ use kestrel_lattice::debts::Liability;
 use kestrel_lattice::{Address, BlockId, Day, Verdict};
 use kestrel_proof::Flag;
 
+use crate::advice::{Advice, Facts};
 use crate::claims::is_safe_to_claim;
-use crate::history::{Advice, AdviceContext, Direction, History, Money, Stage, State};
+use crate::history::{Direction, History, Money, Stage, State};
 use crate::owner::day_of;
 use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
@@ -202,15 +203,15 @@ impl<'a> Page<'a> {
     }
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
-        let mut trace = self.view.trace(send);
-        if self.owner.may_have_accepted_before(&*self.view, send) {
-            trace.check = Check::MaybeClaimed;
-        }
+        let trace = self.owner.trace(&*self.view, send);
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
         let at_risk = self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved });
-        let context = AdviceContext {
+        let facts = Facts {
+            has_met_peer: self.owner.has_met_peer(),
+            expects_finality: self.owner.expects_finality(send),
+            is_counted,
             caught_up: self.view.is_caught_up(),
             may_have_claimed: may_lack_blocks && !state.claimed,
             equivocation: self.view.is_disputed(),
@@ -218,14 +219,7 @@ impl<'a> Page<'a> {
             at_risk: at_risk.max(state.moved),
             limit: self.limit.cents,
         };
-        match context.advise(state, trace.funds.origin, trace.check) {
-            // Only what is counted uses up her limit, so two payments that are not could each be accepted within it.
-            Advice::Accept if !is_counted && !state.status.is_final => (trace, Advice::Wait),
-            // The disk may be an old one, from before this payment was rejected.
-            Advice::Accept if !self.owner.has_met_peer() && !state.status.is_final => (trace, Advice::Wait),
-            Advice::Accept if self.owner.expects_finality(send) && !state.status.is_final => (trace, Advice::Wait),
-            advice => (trace, advice),
-        }
+        (trace, facts.advise(state, trace.funds.origin, trace.check))
     }
 
     fn money(&self) -> Money {

@@ -44,6 +44,8 @@ pub(super) struct LagWatch {
     disputes: Wait,
     /// A pause ends the links on which the backlog was coming, and that must not end the wait for it.
     relinking: Relinking,
+    /// Since when the ledger has been in reach.
+    connected_at: Option<Duration>,
 }
 
 /// A wait that may be interrupted, and whose parts add up.
@@ -143,6 +145,9 @@ impl<D: Disk> Full<D> {
         let watch = &mut self.lag_watch;
         watch.has_blocks |= counted > watch.counted && counted >= signed;
         watch.follow(clock, counted, signed);
+        let is_connected = cx.best_node_in_reach() == Some(Destination::Ledger);
+        watch.connected_at = if is_connected { watch.connected_at.or(Some(clock.now())) } else { None };
+        watch.lag.set_cut_off(watch.connected_at.is_none_or(|at| !clock.expired(Timer::LongestCheck, at)));
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
         let is_offered = is_offered || watch.relinking.is_running(clock);
 
@@ -185,6 +190,15 @@ impl<D: Disk> Full<D> {
         watch.lag.update(is_overdue || has_backlog, waits_from, is_described, awaits_disputes);
     }
 
+    /// The owner has had no advice on these payments, so a wait for a backlog covers them even if she has claimed them.
+    pub(crate) fn extend_wait_to<'a>(&mut self, sends: impl Iterator<Item = &'a BlockId>) {
+        if self.lag().waits_from.is_some()
+            && let Some(first) = sends.filter_map(|send| self.lattice.claim(self.lattice.find(send)?)).min()
+        {
+            self.lag_watch.lag.extend_wait_to(first);
+        }
+    }
+
     fn peers_ahead(&self, cx: &Context<D>) -> impl Iterator<Item = Peer> {
         let counted = self.lattice.last_checkpoint().0;
         cx.neighbours.keys().copied().filter(move |peer| self.gossip.tip(*peer) > Some(counted))
@@ -203,6 +217,10 @@ impl<D: Disk> Full<D> {
 }
 
 impl LagWatch {
+    pub fn new(lag: Lag, counted: u64) -> Self {
+        Self { lag, counted, ..Self::default() }
+    }
+
     fn follow(&mut self, clock: &Clock, counted: u64, signed: u64) {
         // A new ledger key may have voided the awaited root.
         self.awaited.take_if(|(number, _)| counted >= signed.min(*number));

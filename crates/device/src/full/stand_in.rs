@@ -19,7 +19,7 @@ use kestrel_proof::{
 };
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
-use kestrel_wallet::full::Warnings;
+use kestrel_wallet::advice::Warnings;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
@@ -124,7 +124,7 @@ impl<D: Disk> StandIn<D> {
             return Ok(None);
         }
         let mut stand_in = Self::open(disk, lattice, identity, seed)?;
-        stand_in.light.heed(warnings);
+        stand_in.light.wallet.heed(warnings);
         stand_in.is_serving = true;
         Ok(Some(stand_in))
     }
@@ -265,11 +265,20 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// One that serves waits for the backlog as long as the lattice would, unless a certified node answers.
-    fn share_lag(&mut self) {
-        let is_waiting = self.lag().waits_from.is_some();
+    /// One that serves has the lattice's doubts of a backlog, unless a certified node answers.
+    pub(crate) fn share_lag(&mut self) {
+        let (Some(stand_in), Some(account), lattice) = (self.serving_stand_in(), &self.account, &self.lattice) else {
+            return;
+        };
+        let (lag, mut checks) = (self.lag(), BTreeMap::new());
+        if lag.may_delay_checks() || lattice.dispute_revision().is_some() {
+            let view = account.view(lattice, true).with_lag(lag);
+            for (send, entry) in stand_in.wallet.open_entries().filter(|(_, entry)| !entry.judgement.is_final) {
+                checks.extend(view.backlog_check(send, entry.claim.is_some()).map(|check| (*send, check)));
+            }
+        }
         if let Some(stand_in) = self.serving_stand_in_mut() {
-            stand_in.wallet.set_awaits_backlog(is_waiting);
+            stand_in.wallet.set_backlog_checks(checks);
         }
     }
 
@@ -277,7 +286,6 @@ impl<D: Disk> Full<D> {
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
         self.share_standing_leaf(cx);
-        self.share_lag();
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
@@ -588,7 +596,7 @@ impl<D: Disk> Device<D> {
         };
         stand_in.light.wallet.set_config(cx.config);
         if let Some(account) = &full.account {
-            stand_in.light.heed(&account.warnings);
+            stand_in.light.wallet.heed(&account.warnings);
         }
         for entry in entries {
             if let LogEntry::Signed { block, signature, .. } = entry {
@@ -615,7 +623,6 @@ impl<D: Disk> Device<D> {
         let Some(full) = self.role.full_mut() else { return Ok(()) };
         tracing::info!("this node is far behind, so a light wallet serves its owner until it has caught up");
         full.stand_in.as_mut().expect("it was just compared").is_serving = true;
-        full.share_lag();
         full.stand_ins.changes += 1;
         self.change_store()
     }

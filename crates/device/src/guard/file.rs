@@ -27,6 +27,8 @@ pub(super) struct Record {
     /// A digest of the files in the guard's other folders, as they were last merged into this one. Nothing writes to
     /// those, so merging them again would undo an overrule.
     pub merged: Hash,
+    /// The last send that she has accepted for a batch, since no block of hers shows that.
+    pub batched: Option<Hash>,
 }
 
 /// How far a device knew the ledger's checkpoints. A later ledger key counts for more than any number.

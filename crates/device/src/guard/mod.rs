@@ -18,6 +18,7 @@ use kestrel_wallet::{LogEntry, Readiness, RunSource};
 pub use self::file::guard_file;
 use self::file::{Finality, GuardFile, Receives, Record};
 use crate::Device;
+use crate::advising::LostSales;
 
 pub(crate) struct Guard<D> {
     file: GuardFile<D>,
@@ -75,7 +76,20 @@ impl<D: Disk> Device<D> {
         let is_ahead = record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
         self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead });
         self.await_guarded_finality();
+        if let Some(hash) = record.batched {
+            let is_it = |entry: &LogEntry| matches!(entry, LogEntry::Batched(send) if send.hash == hash);
+            if !self.read_wallet_log()?.iter().any(is_it) {
+                self.lost_sales = LostSales::Batch;
+            }
+        }
         Ok(())
+    }
+
+    /// Notes the send that she has just added to her batch. With none, the wallet log lacks nothing of any batch.
+    pub(crate) fn guard_batched(&mut self, send: Option<kestrel_lattice::Hash>) {
+        if let Some(guard) = &mut self.guard {
+            guard.record.batched = send;
+        }
     }
 
     /// Whether the wallet log's last block is a later one than the guard's.

@@ -230,7 +230,6 @@ fn a_broken_link_ends_no_dispute_and_a_dispute_that_runs_out_is_risky() {
 }
 
 #[test]
-#[should_panic(expected = "spent money is accepted")]
 fn a_full_node_s_restart_ends_no_dispute() {
     let mut mesh = village_with_unanchored_backlog();
     begin_download(&mut mesh);
@@ -241,6 +240,28 @@ fn a_full_node_s_restart_ends_no_dispute() {
     mesh.join(NODE, PAYER);
     mesh.wait(200);
     assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
+}
+
+#[test]
+fn nor_does_a_kiosk_s_restart_end_one_for_a_light_stall() {
+    let mut mesh = village_with_backlog('G', spend_all);
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.wait(10);
+    mesh.cut_off(TOWN);
+    mesh.cut_power(NODE);
+    mesh.chain(&[PAYER, NODE, LIGHT_STALL]);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+}
+
+#[test]
+fn the_backlog_ends_a_dispute_that_has_outlasted_a_restart() {
+    let mut mesh = village_with_backlog('F', |_| {});
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.wait(10);
+    mesh.cut_power(NODE);
+    mesh.stop_meddling();
+    mesh.chain(&[TOWN, NODE, PAYER]);
+    mesh.within(90, |mesh| is_accepted(mesh, NODE, &send) && mesh[NODE].lattice().dispute_revision().is_none());
 }
 
 #[test]
@@ -315,6 +336,16 @@ fn a_bundle_that_never_ends_gets_a_bounded_wait() {
 #[test]
 fn spent_money_is_not_accepted_after_half_an_hour_in_which_no_piece_of_the_backlog_has_come() {
     assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn nor_is_a_payment_that_comes_after_that_half_hour() {
+    let mut mesh = village_with_backlog('F', spend_all);
+    mesh.wait((Timer::ClaimedCheckpoints.period() + Timer::Hearsay.period()).as_secs() + 5);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.wait(10);
+    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
 /// The backlog and the rates are both about a thousandth of real ones.
@@ -394,7 +425,6 @@ fn a_stand_in_does_not_accept_spent_money_unchecked_while_the_backlog_arrives() 
 }
 
 #[test]
-#[should_panic(expected = "spent money is accepted")]
 fn a_stand_in_does_not_accept_spent_money_once_the_link_to_the_backlog_has_broken() {
     let mut mesh = village_with_stand_in(spend_all);
     let send = pay_stand_in(&mut mesh);

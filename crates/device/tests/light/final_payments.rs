@@ -37,6 +37,7 @@ fn payer_on_old_disk(other_payments: usize, light_carried_bytes: usize) -> Mesh 
     mesh.configure(STALL, Config::DEFAULT);
     assert!(mesh[STALL].keep_all());
     mesh.cut_power(STALL);
+    mesh.wait(60);
     mesh.start_from(PAYER, backup);
     mesh
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_device::Message;
 use kestrel_lattice::BlockId;
 use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
@@ -114,4 +115,55 @@ fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
     mesh.is_settling = true;
     mesh.within(10, |mesh| is_accepted(mesh, second_stall, &winner));
     assert_eq!(advice(&mut mesh, first_stall, &loser), Some(Advice::Refuse));
+}
+
+#[test]
+fn a_restart_does_not_end_the_wait_for_finality() {
+    for mut mesh in towns() {
+        mesh.cut(GATEWAY, STALL);
+        let send = pay_stall(&mut mesh);
+        mesh.within(20, |mesh| mesh.is_claimed(STALL, &send));
+        mesh.cut_power(STALL);
+        mesh.join(PAYER, STALL);
+        mesh.throughout(50, |mesh| !is_accepted(mesh, STALL, &send));
+        mesh.within(11, |mesh| is_accepted(mesh, STALL, &send));
+    }
+}
+
+#[test]
+fn nor_does_it_end_the_check_of_a_kiosk_that_is_cut_off() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(10);
+    mesh.meddle(|from, _, message| if from == GATEWAY { Vec::new() } else { vec![message] });
+    let send = pay_stall(&mut mesh);
+    mesh.within(2, |mesh| mesh.is_applied(STALL, &send) && advice(mesh, STALL, &send) == Some(Advice::Wait));
+    mesh.cut_power(STALL);
+    mesh.join(PAYER, STALL);
+    mesh.throughout(55, |mesh| !is_accepted(mesh, STALL, &send) && !mesh.is_claimed(STALL, &send));
+    mesh.within(7, |mesh| is_accepted(mesh, STALL, &send));
+}
+
+/// Her only neighbour passes on the ledger's heartbeats and no answer, and then nothing.
+#[test]
+fn a_check_that_the_ledger_has_left_unanswered_stays_so_with_no_link_and_after_a_restart_or_a_claim() {
+    let [mut mesh, _] = towns();
+    mesh.wait(60);
+    mesh.meddle(|from, to, message| match message {
+        Message::Light(kestrel_light::Message::Heartbeat(_)) => vec![message],
+        _ if [(GATEWAY, STALL), (STALL, GATEWAY)].contains(&(from, to)) => Vec::new(),
+        _ => vec![message],
+    });
+    let send = pay_stall(&mut mesh);
+    mesh.within(130, |mesh| advice(mesh, STALL, &send) == Some(Advice::Risky));
+    mesh.cut(GATEWAY, STALL);
+    mesh.throughout(130, |mesh| advice(mesh, STALL, &send) == Some(Advice::Risky));
+    mesh.cut_power(STALL);
+    mesh.join(PAYER, STALL);
+    mesh.throughout(70, |mesh| !is_accepted(mesh, STALL, &send));
+    mesh[STALL].claim_anyway(send).unwrap();
+    mesh.throughout(10, |mesh| advice(mesh, STALL, &send) == Some(Advice::Risky));
+    mesh.stop_meddling();
+    mesh.join(GATEWAY, STALL);
+    mesh.within(30, |mesh| is_accepted(mesh, STALL, &send));
 }

@@ -211,15 +211,19 @@ fn a_check_is_unanswered_while_heartbeats_come_and_passes_when_the_answer_does()
 }
 
 #[test]
-fn an_unanswered_check_is_merely_unchecked_once_the_road_is_cut_or_heartbeats_stop() {
+fn only_a_later_payment_is_merely_unchecked_once_the_road_is_cut_or_heartbeats_stop() {
     for (is_cut, seconds) in [(true, 2), (false, 150)] {
         let (mut mesh, paid) = pay_behind_liar(|heartbeat| heartbeat, MINUTE);
+        assert_eq!(super::behind::advice(&mut mesh, STALL, &paid), Some(kestrel_wallet::history::Advice::Risky));
         if is_cut {
             mesh.cut(RELAY, STALL);
         } else {
             mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
         }
-        mesh.within(seconds, |mesh| mesh.check(STALL, &paid) == Check::Unchecked && mesh.is_claimed(STALL, &paid));
+        mesh.within(seconds, |mesh| mesh.check(STALL, &paid) == Check::Unchecked);
+        let later = mesh.pay(PAYER, STALL, 1);
+        mesh.within(65, |mesh| mesh.check(STALL, &later) == Check::Unchecked && mesh.is_claimed(STALL, &later));
+        assert!(!mesh.is_claimed(STALL, &paid), "a broken link has ended a doubt");
     }
 }
 

@@ -33,6 +33,7 @@ fn restored_stall_accepts_a_new_payment_and_does_not_claim_an_old_one_again() {
         mesh.wait(60);
         assert!(mesh[STALL].keep_all());
         mesh.cut_power(STALL);
+        mesh.wait(60);
 
         mesh.join(STALL, NEIGHBOUR);
         mesh.wait(20);

@@ -1,15 +1,17 @@
-//! What peers say of blocks that this node still lacks. It is hearsay: no verdict depends on it, and a start forgets it.
+//! What peers say of blocks that this node still lacks. It is hearsay: no verdict depends on it, and it is not in the store.
 //!
 //! A peer can change a verdict here only by a rival or by a checkpoint that forces a send. It names those long before its
 //! backlog has come, and the sends that they touch are *disputed* meanwhile. See `journal/disputes.md`.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::Lattice;
 use crate::{Acct, BlockStore, Ref, Verdict};
 
 /// A peer's word that an account's blocks may be rejected, from one sequence number on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dispute {
     /// That number.
     pub seq: u32,
@@ -19,17 +21,21 @@ pub struct Dispute {
     pub checkpoint: u64,
 }
 
-#[derive(Default)]
-pub(super) struct Disputes {
+/// All that is in dispute.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Disputes {
     open: BTreeMap<Acct, Dispute>,
     backlog: Option<Backlog>,
     /// The same once their time has run out, each with the first block that it no longer covers.
     overdue: BTreeMap<Acct, (Dispute, Ref)>,
     overdue_backlog: Option<(Backlog, Ref)>,
     revision: u64,
+    /// How often a peer has added to them.
+    pub additions: u64,
 }
 
 /// What reconciliations have shown of a backlog.
+#[derive(Serialize, Deserialize)]
 struct Backlog {
     /// By account number, whether it has none of that account's blocks.
     is_untouched: Vec<bool>,
@@ -56,6 +62,26 @@ impl Backlog {
 }
 
 impl<S: BlockStore> Lattice<S> {
+    /// What [`Lattice::resume_disputes`] needs after a restart.
+    pub fn disputes(&self) -> &Disputes {
+        &self.disputes
+    }
+
+    /// Takes over the disputes of an earlier run. A power cut may have taken that run's last blocks, whose numbers will be reused.
+    pub fn resume_disputes(&mut self, mut disputes: Disputes) {
+        let (accounts, len) = (self.store().addresses(), Ref(self.len()));
+        disputes.open.retain(|account, _| account.0 < accounts);
+        disputes.overdue.retain(|account, _| account.0 < accounts);
+        disputes.overdue.values_mut().for_each(|(_, end)| *end = len.min(*end));
+        disputes.overdue_backlog.iter_mut().for_each(|(_, end)| *end = len.min(*end));
+        for backlog in disputes.backlog.iter_mut().chain(disputes.overdue_backlog.as_mut().map(|(it, _)| it)) {
+            backlog.is_untouched.truncate(accounts as usize);
+            backlog.mark = backlog.mark.min(len.0);
+        }
+        self.disputes = disputes;
+        self.revise_disputes();
+    }
+
     /// Notes a dispute, and says whether it is news.
     pub fn note_dispute(&mut self, account: Acct, mut dispute: Dispute) -> bool {
         if !self.is_undecided(account, &dispute) {
@@ -67,6 +93,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         if known != Some(dispute) {
             self.disputes.open.insert(account, dispute);
+            self.disputes.additions += 1;
             self.revise_disputes();
         }
         known.is_none_or(|known| dispute.seq < known.seq)
@@ -80,6 +107,7 @@ impl<S: BlockStore> Lattice<S> {
             backlog.add(known);
         }
         self.disputes.backlog = Some(backlog);
+        self.disputes.additions += 1;
         self.revise_disputes();
     }
 
@@ -151,7 +179,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// None if no block is in dispute. Otherwise it changes whenever one that is held may have become so.
     pub fn dispute_revision(&self) -> Option<u64> {
-        let Disputes { open, backlog, overdue, overdue_backlog, revision } = &self.disputes;
+        let Disputes { open, backlog, overdue, overdue_backlog, revision, .. } = &self.disputes;
         let has_none = open.is_empty() && overdue.is_empty() && backlog.is_none() && overdue_backlog.is_none();
         if has_none { None } else { Some(*revision) }
     }

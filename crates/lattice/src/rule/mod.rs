@@ -41,7 +41,7 @@ pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
 pub use conflicts::second_receive_among;
 use counts::Counts;
-pub use disputes::Dispute;
+pub use disputes::{Dispute, Disputes};
 pub use estates::{EstateProposal, Estates, Unclosable};
 use lien::Lien;
 pub use outcome::Outcome;

@@ -14,6 +14,12 @@ impl Standing {
     pub fn is_disputed(&self) -> bool {
         self.judgement.is_some_and(|judgement| judgement.verdict == Verdict::Waiting && judgement.moved > 0)
     }
+
+    /// Whether the node's only warning is that it saw this payment after a leaf which had passed it. It then names the send
+    /// itself as the head. That is so of a replay, but also of a traveller's payment whose payee asks late.
+    pub fn is_overtaken(&self) -> bool {
+        self.is_risky && self.head == Some(self.id)
+    }
 }
 
 /// `trace` finds the origin of a payment to the asker, which has the given verdict.
@@ -25,10 +31,38 @@ pub(super) fn standing<S: BlockStore>(
     id: &BlockId,
     trace: impl FnOnce(Ref, Judgement) -> Origin,
 ) -> Standing {
+    let standing = standing_by_blocks(node, flags, unrooted, asker, id, trace);
+    if standing.is_overtaken() {
+        // The node cannot prove its own head yet. That warning must not be taken for the milder one.
+        return Standing { head: None, ..standing };
+    }
+    if standing.is_risky || !unrooted.is_replay_to(node.lattice, id, asker) {
+        return standing;
+    }
+    match standing.judgement {
+        Some(judgement) if judgement.is_final => standing,
+        Some(judgement)
+            if standing.is_disputed() || !matches!(judgement.verdict, Verdict::Applied | Verdict::Waiting) =>
+        {
+            Standing { is_risky: true, ..standing }
+        }
+        _ => Standing { is_risky: true, head: Some(*id), ..standing },
+    }
+}
+
+/// The same, apart from the leaves that the node has been shown.
+fn standing_by_blocks<S: BlockStore>(
+    node: &Answerer<S>,
+    flags: &Flags<S>,
+    unrooted: &Unrooted,
+    asker: &Address,
+    id: &BlockId,
+    trace: impl FnOnce(Ref, Judgement) -> Origin,
+) -> Standing {
     let lattice = node.lattice;
     // A block that came in a slice of a large bundle has no proof until a later slice.
     let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
-        let is_risky = is_signer_risky(node, flags, unrooted, id) || unrooted.is_replay_to(lattice, id, asker);
+        let is_risky = is_signer_risky(node, flags, unrooted, id);
         // Any later head would tell the asker that a rival has this block's place.
         let is_winner = lattice.find(id).is_some_and(|at| lattice.is_winner(at));
         let head = if is_winner { Some(*id) } else { head(lattice, &id.account) };
@@ -40,7 +74,7 @@ pub(super) fn standing<S: BlockStore>(
     if lattice.status(at).is_final {
         return plain;
     }
-    if is_signer_risky(node, flags, unrooted, id) || unrooted.is_replay_to(lattice, id, asker) {
+    if is_signer_risky(node, flags, unrooted, id) {
         return Standing { is_risky: true, ..plain };
     }
 

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{BlockId, Keyring, Verdict};
 use kestrel_proof::{Builder, Evidence, Prover};
 use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Check;
+use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::{Search, TRACE_BUDGET};
 
 use super::checks::base_of;
@@ -26,6 +27,8 @@ const LEAVES_BYTES: usize = 8 << 10;
 pub(super) enum Opinion {
     /// It knows something against the payer or the money.
     Risky,
+    /// It has only seen a newer leaf of the payer's first. That says nothing of a payment which the owner had before.
+    Overtaken,
     /// It gives the send this verdict, which is not `waiting`.
     Decided(Verdict),
     /// It has yet to get the send or the money for it, and can get them.
@@ -41,6 +44,7 @@ impl Opinion {
     pub fn of(standing: &Standing, signed: &SignedConfirmation, base: u32) -> Self {
         let is_cut_off = signed.confirmation.destination != Destination::Ledger;
         match standing.judgement.map(|judgement| judgement.verdict) {
+            _ if standing.is_overtaken() => Self::Overtaken,
             _ if standing.is_risky => Self::Risky,
             None if is_cut_off && standing.head.map_or(0, |head| head.seq) < base => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off && standing.head.is_some() => Self::CannotJudge,
@@ -136,7 +140,8 @@ impl LightWallet {
             Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),
             // This wallet only lacks the proof. The node has not disagreed, and the payment waits for that anyway.
             Opinion::Decided(Verdict::Applied) if ours == Verdict::Waiting => None,
-            Opinion::Risky | Opinion::Decided(_) => Some(Check::Failed),
+            Opinion::Overtaken if entry.claim.is_some() => self.check_of_sources(send, entry),
+            Opinion::Risky | Opinion::Overtaken | Opinion::Decided(_) => Some(Check::Failed),
             Opinion::NotYet | Opinion::AwaitsBacklog => Some(Check::Delayed),
             // The sources that it once rested on say nothing of a payment that waits here too.
             Opinion::CannotJudge if ours == Verdict::Waiting => None,
@@ -152,7 +157,7 @@ impl LightWallet {
             }
             match self.opinion(source) {
                 None | Some(Opinion::NotYet | Opinion::AwaitsBacklog | Opinion::CannotJudge) => {}
-                Some(Opinion::Decided(Verdict::Applied)) => {}
+                Some(Opinion::Decided(Verdict::Applied) | Opinion::Overtaken) => {}
                 Some(Opinion::Risky | Opinion::Decided(_)) => return Some(Check::Failed),
             }
             // A later payment may need the same source, and must not take back the advice on one that is claimed.
@@ -161,6 +166,17 @@ impl LightWallet {
             }
         }
         check
+    }
+
+    /// What the check of a payment rests on.
+    pub(super) fn basis(&self, send: &BlockId) -> Basis {
+        let Some(word) = self.checks.word(send) else { return Basis::Nothing };
+        // A start does not look for the sources of a claimed payment again.
+        let is_claimed = self.payments.get(send).is_none_or(|entry| entry.claim.is_some());
+        let mut sources = self.source_checks.by_payment.get(send).into_iter().flatten();
+        let awaits_source = !is_claimed && sources.any(|source| self.source_checks.awaits(source));
+        let bytes = postcard::to_stdvec(&(word, awaits_source)).expect("plain data always serialises");
+        Basis::Words(self.held().network().subject(&bytes))
     }
 
     pub(super) fn opinion(&self, send: &BlockId) -> Option<Opinion> {

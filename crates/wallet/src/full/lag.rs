@@ -15,6 +15,8 @@ pub struct Lag {
     unresolved: Option<(Ref, Ref)>,
     /// Whether it still waits for the blocks that would decide its disputes.
     pub awaits_disputes: bool,
+    /// Whether the ledger is out of reach, or was in the last minute.
+    is_cut_off: bool,
     /// How often that has changed.
     pub(super) changes: u64,
 }
@@ -35,6 +37,32 @@ impl Lag {
         }
     }
 
+    /// Takes note of whether the ledger is out of reach, or was in the last minute.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.change_to(Self { is_cut_off, ..*self });
+    }
+
+    /// Whether an honest receive may well wait here for a send that is held only elsewhere.
+    pub(super) fn may_lack_sources(&self) -> bool {
+        self.is_behind || self.is_cut_off
+    }
+
+    /// The payment that this block claims has not had its advice yet, so a wait that is running covers it too.
+    pub fn extend_wait_to(&mut self, claim: Ref) {
+        self.change_to(Self { waits_from: self.waits_from.map(|first| first.min(claim)), ..*self });
+    }
+
+    /// The blocks that would stay in doubt after [`Lag::give_up`]: the first, and the first after them.
+    pub fn in_doubt(mut self, end: Ref) -> Option<(Ref, Ref)> {
+        self.give_up(end);
+        self.unresolved
+    }
+
+    /// That of a node whose last run had these [`Lag::in_doubt`].
+    pub fn resumed(unresolved: Option<(Ref, Ref)>) -> Self {
+        Self { unresolved, ..Self::default() }
+    }
+
     /// The blocks that it has waited for have come.
     pub fn resolve(&mut self) {
         self.change_to(Self { unresolved: None, ..*self });
@@ -50,7 +78,7 @@ impl Lag {
     }
 
     /// Whether that holds for any payment.
-    pub(super) fn may_delay_checks(&self) -> bool {
+    pub fn may_delay_checks(&self) -> bool {
         self.waits_from.is_some() || self.unresolved.is_some()
     }
 

@@ -7,16 +7,17 @@ mod index;
 mod lag;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use inbox::Inbox;
 use index::Index;
 use kestrel_lattice::debts::{Debts, MOST_LOSERS, Owing};
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
-use kestrel_proof::{Conflict, Flag, Flags, FullProver, Judgement, Prover, Standings};
+use kestrel_proof::{Flag, Flags, FullProver, Judgement, Prover, Standings};
 use kestrel_sync::cap;
 pub use lag::Lag;
 
+use crate::advice::Warnings;
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Liabilities, Listing, Loss, Payment, Repayment, Trace, View};
 
@@ -30,46 +31,6 @@ pub struct FullAccount {
     index: Index,
     /// They count beside what the lattice shows.
     pub warnings: Warnings,
-}
-
-/// What another store of the same device has known against payments, and a lattice may hold no proof of.
-#[derive(Debug, Default, Clone, PartialEq, Eq)]
-pub struct Warnings {
-    /// Each of these counts until a good standing clears it.
-    pub conflicts: BTreeSet<Conflict>,
-    /// The payments whose check has failed. That stands until they are final.
-    pub failed: BTreeSet<BlockId>,
-    /// Those whose check was delayed or unanswered. No other store can tell when that ends, so it stands until they are final.
-    pub unanswered: BTreeSet<BlockId>,
-    /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
-    pub outdated: BTreeMap<BlockId, u64>,
-}
-
-impl Warnings {
-    /// Adds another store's.
-    pub fn extend(&mut self, other: Self) {
-        self.conflicts.extend(other.conflicts);
-        self.failed.extend(other.failed);
-        self.unanswered.extend(other.unanswered);
-        self.outdated.extend(other.outdated);
-    }
-
-    fn is_empty(&self) -> bool {
-        self.conflicts.is_empty() && self.failed.is_empty() && self.unanswered.is_empty() && self.outdated.is_empty()
-    }
-
-    fn check(&self, lattice: &Lattice<impl BlockStore>, send: &BlockId) -> Check {
-        let check = if self.failed.contains(send) {
-            Check::Failed
-        } else if self.unanswered.contains(send) {
-            Check::Unanswered
-        } else if self.outdated.get(send).is_some_and(|number| lattice.last_checkpoint().0 < *number) {
-            Check::Outdated
-        } else {
-            return Check::Passed;
-        };
-        if lattice.find(send).is_some_and(|at| lattice.status(at).is_final) { Check::Passed } else { check }
-    }
 }
 
 /// One account of a lattice.
@@ -150,6 +111,24 @@ impl<'a, S: BlockStore> FullView<'a, S> {
     /// The same on a node that has heard these standings.
     pub fn with_standings(self, standings: &'a Standings) -> Self {
         Self { search: self.account.search(self.lattice, standings), ..self }
+    }
+
+    /// The check of a stand-in's provisional payment, if a backlog may have spent its money.
+    pub fn backlog_check(&self, send: &BlockId, is_claimed: bool) -> Option<Check> {
+        let is_doubted = match self.lattice.find(send) {
+            Some(at) if self.lattice.status(at).verdict != Verdict::Waiting => {
+                self.lag.delays_check(self.lattice, at) || self.trace(send).funds.origin == Origin::Disputed
+            }
+            // The lattice cannot tell which accounts its money comes from.
+            _ => self.lag.is_waiting() && !is_claimed,
+        };
+        if is_doubted {
+            Some(if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered })
+        } else if self.lag.waits_from.is_some() && !is_claimed {
+            Some(Check::Pending)
+        } else {
+            None
+        }
     }
 
     fn flag(&self, account: Acct) -> Option<Flag> {
@@ -311,7 +290,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn trace(&self, send: &BlockId) -> Trace {
-        self.search.borrow_mut().set_is_behind(self.lag.is_behind);
+        self.search.borrow_mut().set_is_behind(self.lag.may_lack_sources());
         let mut funds = match self.lattice.find(send) {
             Some(at) => self.search.borrow_mut().of(at),
             None => Funds::none(Origin::Untraced),
@@ -322,11 +301,13 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
         let is_final = self.lattice.find(send).is_some_and(|at| self.lattice.status(at).is_final);
         let is_doubted = is_delayed || funds.origin == Origin::Disputed;
-        let check = match self.account.warnings.check(self.lattice, send) {
-            Check::Passed if is_doubted && !self.lag.is_waiting() => Check::Unanswered,
-            Check::Passed if is_delayed => Check::Pending,
-            Check::Passed if self.lag.is_behind && !is_final => Check::Unchecked,
-            check => check,
+        let check = match self.account.warnings.check(send, self.lattice.last_checkpoint().0) {
+            _ if is_final => Check::Passed,
+            Some(check) => check,
+            None if is_doubted && !self.lag.is_waiting() => Check::Unanswered,
+            None if is_delayed => Check::Pending,
+            None if self.lag.is_behind => Check::Unchecked,
+            None => Check::Passed,
         };
         Trace { funds, check }
     }
@@ -341,7 +322,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
             || lattice.refused().next().is_some()
             || lattice.dispute_revision().is_some()
             || lattice.waiting().len() > 0;
-        !has_doubts && !self.lag.may_delay_checks() && self.account.warnings.is_empty()
+        !has_doubts && !self.lag.may_delay_checks() && self.account.warnings == Warnings::default()
     }
 
     fn revision(&self) -> u64 {

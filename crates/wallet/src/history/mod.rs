@@ -2,17 +2,16 @@
 //!
 //! A [`History`] orders them, sums them and notes what has changed.
 
-mod advice;
 mod observe;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use advice::{Advice, AdviceContext};
 use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{Address, Amount, BlockStatus, Verdict};
 use kestrel_proof::Flag;
 pub(crate) use observe::observe;
 
+pub use crate::advice::Advice;
 use crate::{Listing, Payment, View};
 
 /// Which way the money goes.

@@ -60,6 +60,9 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
+        None if is_rejected && moved == 0 && owner.may_have_forgotten(view, &payment) => {
+            observation.relied_on = owing.owed.saturating_add(owing.repaid)
+        }
         None if is_batched => observation.relied_on = entry.cents,
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {
             // Until she has compared her chain she is shown no advice, and a start has forgotten which checks were pending.

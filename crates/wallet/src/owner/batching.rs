@@ -27,8 +27,6 @@ pub(super) struct Batching {
     today: Option<Day>,
     /// The days that she has offered since the start. No earlier disk of hers has accepted a send of one of those.
     offered: Option<RangeInclusive<Day>>,
-    /// The sends of other days that she has claimed since the start.
-    unexpected: BTreeSet<BlockId>,
     /// Her last block, if she has signed a send since the start, and every block from that one on.
     after_own_send: Option<BlockId>,
 }
@@ -97,10 +95,8 @@ impl Owner {
 
     /// She has signed this block just now, and its entry is about to be recorded.
     pub fn note_new_block(&mut self, view: &dyn View, id: BlockId, block: &Block) {
-        if let Some(send) = block.source_id()
-            && self.may_have_accepted_before(view, &send)
-        {
-            self.batching.unexpected.insert(send);
+        if let Some(send) = block.source_id() {
+            self.keep_doubt(view, send);
         }
         // A repayment has no date, so a lost disk may have signed the same one.
         let is_payment = matches!(block.body, Body::Send { purpose: None, .. });
@@ -114,7 +110,7 @@ impl Owner {
         let Some(payment) = view.payment(send) else { return false };
         let Some(day) = day_of(view, &payment) else { return false };
         if payment.claimed_at.is_some() {
-            return batching.unexpected.contains(send);
+            return self.claims.doubts.is_maybe_claimed(send);
         }
         !batching.accepted.contains(send) && !batching.offered.as_ref().is_some_and(|days| days.contains(&day))
     }

@@ -1,5 +1,6 @@
 //! One account's owner: what she has signed, and what she would sign next.
 
+mod advising;
 mod authorship;
 mod batching;
 mod chain;
@@ -65,6 +66,8 @@ pub struct Owner {
     reviewed_head: Option<BlockId>,
     /// The last head that the ledger has named in answer to a head query of this run.
     ledger_head: Option<BlockId>,
+    /// See [`LogEntry::SalesForgotten`].
+    forgotten_before: u32,
     history: History,
 }
 
@@ -104,11 +107,13 @@ impl Owner {
             losses: BTreeMap::new(),
             reviewed_head: None,
             ledger_head: None,
+            forgotten_before: 0,
             history: History::default(),
         };
         for entry in entries {
             owner.record(network, entry);
         }
+        owner.claims.waits.start(now);
         // A log that has her blocks has all that she signed on this disk, whatever has become of the device's other files.
         let is_lost = !is_caught_up && owner.last_logged.is_none();
         let state = owner.logged_state.unwrap_or(ChainState { is_lost, ..ChainState::default() });
@@ -129,7 +134,7 @@ impl Owner {
         // The other store may bring a head that only the ledger's key vouches for.
         (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
         self.authorship = earlier.authorship;
-        self.claims.finality_waits = earlier.claims.finality_waits;
+        (self.claims.waits, self.claims.doubts) = (earlier.claims.waits, earlier.claims.doubts);
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
@@ -187,6 +192,9 @@ impl Owner {
                 self.debts.declined.insert(send);
                 self.debts.invalidate();
             }
+            LogEntry::Nearby(nearby) => self.claims.waits.record(nearby),
+            LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
+            LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
             LogEntry::Batched(send) => _ = self.batching.accepted.insert(send),
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
@@ -270,6 +278,7 @@ impl Owner {
     /// Brings her history up to date. `is_durable` says whether all that the store knows of her payments is on its disk.
     pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
         self.review_debts(view);
+        self.claims.note_new_doubts(view);
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
         let losses = self.unlisted_losses(view);
@@ -307,16 +316,6 @@ impl Owner {
         }
         let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.cents);
         relied_on.saturating_sub(loss.moved)
-    }
-
-    /// Tells her whether the ledger is in reach. Call it before each [`Owner::poll`].
-    pub fn follow_ledger(&mut self, clock: &kestrel_sync::Clock, reach: crate::LedgerReach) {
-        self.claims.follow_ledger(clock, reach);
-    }
-
-    /// Whether this payment is new, and the ledger may well decide it within seconds.
-    pub(crate) fn expects_finality(&self, send: &BlockId) -> bool {
-        self.claims.finality_waits.is_running(send)
     }
 
     /// Whether she is about to claim this send.

@@ -55,6 +55,8 @@ impl Owner {
         if !self.has_signed() {
             self.note_returned_block(view);
         }
+        let unaccepted = claimable.iter().filter(|send| !self.batching.accepted.contains(send));
+        self.claims.waits.note_found(unaccepted.copied());
         self.claims.review(clock, view, claimable);
     }
 

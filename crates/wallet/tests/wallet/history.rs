@@ -2,15 +2,24 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor, Verdict};
 use kestrel_proof::Flag;
-use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
+use kestrel_wallet::advice::Facts;
+use kestrel_wallet::history::{Advice, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 
 use super::signing::order;
 use super::{Wallet, claim_all, record, wallet};
 
-const CONTEXT: AdviceContext =
-    AdviceContext { caught_up: true, may_have_claimed: false, equivocation: false, at_risk: 0, limit: 100 };
+const CONTEXT: Facts = Facts {
+    caught_up: true,
+    has_met_peer: true,
+    expects_finality: false,
+    is_counted: true,
+    may_have_claimed: false,
+    equivocation: false,
+    at_risk: 0,
+    limit: 100,
+};
 
 /// Brings her history up to date, and returns its newest payment.
 fn look(town: &Town, wallet: &mut Wallet, is_durable: bool) -> Entry {
@@ -46,11 +55,8 @@ fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
     let state = look(&town, &mut stall, true).state;
     assert_eq!(state.stage(), Stage::Provisional);
     assert_eq!(stall.owner.history().money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
-    assert_eq!(AdviceContext { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed), Advice::Risky);
-    assert_eq!(
-        AdviceContext { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed),
-        Advice::Wait
-    );
+    assert_eq!(Facts { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed), Advice::Risky);
+    assert_eq!(Facts { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed), Advice::Wait);
     assert_eq!(
         [Origin::Untraced, Origin::Flagged(Flag::Arrears)].map(|origin| CONTEXT.advise(&state, origin, Check::Passed)),
         [Advice::Risky; 2]
@@ -198,7 +204,7 @@ fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_f
     let mut stall = wallet(&town, 1);
     let mut advice = |town: &Town| {
         let state = look(town, &mut stall, true).state;
-        let just_started = AdviceContext { may_have_claimed: true, ..CONTEXT };
+        let just_started = Facts { may_have_claimed: true, ..CONTEXT };
         assert_eq!(just_started.advise(&state, Origin::Clean, Check::Passed), Advice::Wait);
         let checks =
             [Check::Unchecked, Check::Pending, Check::Delayed, Check::Outdated, Check::Failed, Check::MaybeClaimed];

@@ -180,7 +180,13 @@ impl World {
                 }
                 Check::Delayed => {
                     let is_undecided = |it: &Standing| it.judgement.is_none_or(|it| it.verdict == Verdict::Waiting);
-                    ensure!(standings.iter().any(is_undecided), "{send:?} is delayed on no certified node's word");
+                    let device = &self.hosts[host].process.as_ref().expect("it is running").device;
+                    let awaits_backlog = device.is_behind()
+                        || device.lattice_if_full().is_some_and(|it| it.dispute_revision().is_some());
+                    ensure!(
+                        awaits_backlog || standings.iter().any(is_undecided),
+                        "{send:?} is delayed on no certified node's word"
+                    );
                 }
                 Check::Failed => {
                     ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");

@@ -1,9 +1,19 @@
 //! The stallholder's question: may I hand over the goods?
+//!
+//! [`Facts::advise`] is the only place that answers it, for full nodes and light wallets alike. Whatever counts against a
+//! payment in those facts is durable, so no timer, restart or broken link improves the answer.
 
+mod doubts;
+mod waits;
+
+pub(crate) use doubts::Doubts;
+pub use doubts::{Basis, Doubt, Warnings};
 use kestrel_lattice::Verdict;
+pub(crate) use waits::Waits;
+pub use waits::{Nearby, Reach};
 
-use super::{Stage, State};
 use crate::Check;
+use crate::history::{Stage, State};
 use crate::provenance::Origin;
 
 /// The answer, for one payment to her.
@@ -21,20 +31,26 @@ pub enum Advice {
 
 /// What bears on the answer, beside the payment itself.
 #[derive(Debug, Clone, Copy)]
-pub struct AdviceContext {
+pub struct Facts {
     /// If this device has not caught up, its not knowing of a cheat means nothing.
     pub caught_up: bool,
+    /// Until a peer has answered, the disk may be an old one from before this payment was rejected.
+    pub has_met_peer: bool,
     /// The device has just started or lacks blocks of hers, so an old disk may have forgotten her claim of this payment.
     pub may_have_claimed: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
     pub equivocation: bool,
-    /// See [`super::Money::at_risk`]. It includes this payment.
+    /// The payment is new, and the ledger may well decide it within seconds.
+    pub expects_finality: bool,
+    /// Only what is counted uses up her limit, so two payments that are not could each be accepted within it.
+    pub is_counted: bool,
+    /// See [`crate::history::Money::at_risk`]. It includes this payment.
     pub at_risk: u64,
     /// How much of that she will bear.
     pub limit: u64,
 }
 
-impl AdviceContext {
+impl Facts {
     /// `origin` is that of the payment's money. The answer is never [`Advice::Accept`] for want of knowing better.
     pub fn advise(&self, payment: &State, origin: Origin, check: Check) -> Advice {
         let stage = payment.stage();
@@ -62,9 +78,16 @@ impl AdviceContext {
         if matches!(check, Check::Pending | Check::Delayed) || self.may_have_claimed {
             return Advice::Wait;
         }
-        if origin == Origin::Untraced || check == Check::Outdated || check == Check::Unanswered {
+        if check == Check::Outdated || check == Check::Unanswered {
             return Advice::Risky;
         }
-        Advice::Accept
+        // With the ledger so near, what the trace lacks is most likely on its way.
+        if self.expects_finality {
+            return Advice::Wait;
+        }
+        if origin == Origin::Untraced {
+            return Advice::Risky;
+        }
+        if self.is_counted && self.has_met_peer { Advice::Accept } else { Advice::Wait }
     }
 }

@@ -1,0 +1,79 @@
+//! What the device tells its owner, and keeps for her, so that she can advise on payments. See [`kestrel_wallet::advice`].
+
+use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody};
+use kestrel_light::Destination;
+use kestrel_store::Disk;
+use kestrel_wallet::LogEntry;
+use kestrel_wallet::advice::{Nearby, Reach};
+
+use crate::Device;
+
+/// What this run knows of sales that may have gone with a disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LostSales {
+    /// Nothing that the wallet log does not say.
+    None,
+    /// The guard names a send of a batch that the wallet log lacks.
+    Batch,
+    /// The disk was empty, and her chain is not back yet.
+    Restoring,
+}
+
+impl<D: Disk> Device<D> {
+    /// Call it before the owner may claim in a flush.
+    pub(crate) fn prepare_advice(&mut self) {
+        self.log_lost_sales();
+        let Some(account) = &mut self.account else { return };
+        let claimed = match self.cx.best_node_in_reach() {
+            Some(Destination::Ledger) => Nearby::Ledger,
+            Some(Destination::Certified) => Nearby::Kiosk,
+            _ => Nearby::Nobody,
+        };
+        account.owner.follow_reach(&self.cx.clock, Reach { claimed, hears_ledger: self.cx.floor.hears_ledger() });
+        if let Some(full) = self.role.full_mut() {
+            full.extend_wait_to(account.owner.awaiting_finality());
+            full.share_lag();
+            full.save_doubts(&mut self.cx);
+        }
+    }
+
+    /// Has the wallet log say so if sales may have gone with a disk. Those that lose still count against her limit.
+    fn log_lost_sales(&mut self) {
+        let (Some(owner), Some(minute)) = (self.owner(), self.calendar.minute) else { return };
+        let (before, next) = match (self.lost_sales, owner.has_lost_chain()) {
+            (LostSales::None, false) | (LostSales::Restoring, true) => return,
+            (LostSales::Batch, _) => (minute.saturating_add(1), LostSales::None),
+            // This may be the key's first start, and a payment of this minute is then new.
+            (LostSales::None, true) => (minute, LostSales::Restoring),
+            (LostSales::Restoring, false) => {
+                if !self.lattice_if_full().is_some_and(|lattice| has_loser_to(lattice, &owner.address())) {
+                    self.lost_sales = LostSales::None;
+                    return;
+                }
+                (minute.saturating_add(1), LostSales::None)
+            }
+        };
+        let account = self.account.as_mut().expect("it has an owner");
+        if account.write(self.role.network(), LogEntry::SalesForgotten(before)).is_ok() {
+            self.cx.note_sync(account.sync());
+            self.guard_batched(None);
+            self.lost_sales = next;
+        }
+    }
+
+    /// Writes what her advice rests on, and says whether there was any. What a full disk has no room for is tried again in the next flush.
+    pub(crate) fn log_for_advice(&mut self) -> bool {
+        let Some(account) = &mut self.account else { return false };
+        let mut has_written = false;
+        for entry in account.owner.unlogged_for_advice() {
+            has_written |= account.write(self.role.network(), entry).is_ok();
+        }
+        account.has_signed |= has_written;
+        has_written
+    }
+}
+
+fn has_loser_to(lattice: &Lattice<impl BlockStore>, payee: &Address) -> bool {
+    let mut losers = lattice.conflicted().flat_map(|account| lattice.others(account));
+    losers.any(|at| matches!(lattice.fields(at).body, LocalBody::Send { to, .. } if lattice.address(to) == *payee))
+}

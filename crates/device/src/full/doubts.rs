@@ -1,0 +1,69 @@
+//! Keeps a full node's doubts of a backlog on its disk, so that a restart ends none. Its owner's advice goes by them, and so
+//! do its answers to light wallets.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockStore, Disputes, Lattice, Ref};
+use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_sync::Timer;
+use kestrel_wallet::full::Lag;
+
+use super::Full;
+use crate::Context;
+
+const FILE: &str = "disputes.log";
+
+/// See [`Lag::in_doubt`].
+type InDoubt = Option<(Ref, Ref)>;
+
+/// The file has one record: the disputes, and the blocks in doubt. There is no file while there are neither.
+#[derive(Default)]
+pub(super) struct DoubtsFile {
+    /// The [`Lattice::dispute_revision`] that it has, and its blocks in doubt.
+    saved: (Option<u64>, InDoubt),
+    /// Its [`Disputes::additions`].
+    additions: u64,
+    written_at: Option<Duration>,
+}
+
+impl DoubtsFile {
+    /// Gives a lattice the disputes of the last run. A file that cannot be read must not stop the start.
+    pub fn resume(disk: &mut impl Disk, lattice: &mut Lattice<impl BlockStore>) -> (Self, Lag) {
+        let records = RecordLog::read::<(Disputes, InDoubt)>(disk, FILE);
+        let Some((disputes, in_doubt)) = records.ok().and_then(|mut records| records.sound.pop()) else {
+            return Default::default();
+        };
+        lattice.resume_disputes(disputes);
+        let lag = Lag::resumed(in_doubt.map(|(first, end)| (first, end.min(Ref(lattice.len())))));
+        (Self { saved: (lattice.dispute_revision(), in_doubt), ..Self::default() }, lag)
+    }
+}
+
+impl<D: Disk> Full<D> {
+    /// A merge decides disputes all the time, so that is written at most once in [`Timer::Retry`]. A new doubt is written at once.
+    pub(crate) fn save_doubts(&mut self, cx: &mut Context<D>) {
+        // A wait that is running covers every block until the node stops.
+        let doubts = (self.lattice.dispute_revision(), self.lag().in_doubt(Ref(u32::MAX)));
+        let file = &mut self.doubts;
+        if doubts == file.saved {
+            return;
+        }
+        if doubts == (None, None) {
+            cx.disk.remove(FILE);
+            *file = DoubtsFile::default();
+            return;
+        }
+        let additions = self.lattice.disputes().additions;
+        let has_new_doubt = additions != file.additions || doubts.1 != file.saved.1;
+        if !has_new_doubt && file.written_at.is_some_and(|at| !cx.clock.expired(Timer::Retry, at)) {
+            return;
+        }
+        file.written_at = Some(cx.clock.now());
+        let Ok((mut log, _)) = RecordLog::open::<(Disputes, InDoubt)>(&mut cx.disk, FILE.to_owned()) else { return };
+        match log.replace(&mut cx.disk, &[(self.lattice.disputes(), doubts.1)]) {
+            Ok(()) => (file.saved, file.additions) = (doubts, additions),
+            Err(ReplaceError::Harmless(_)) => cx.clock.wake_after(Timer::Retry),
+            Err(ReplaceError::Fatal(error)) => cx.note_sync(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Only evidence removes a doubt.
+//!
+//! A store works most of a payment's check out from durable evidence. Some doubts also rest on a moment that passes: on
+//! heartbeats that were arriving, or on the payment being unclaimed. The owner keeps those in her wallet log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{BlockId, Hash};
+use kestrel_proof::Conflict;
+use serde::{Deserialize, Serialize};
+
+use crate::{Check, LogEntry, View};
+
+/// What a store's check of a payment rests on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// No certified node has spoken of it.
+    Nothing,
+    /// What certified nodes have said of it and its sources, which has this hash.
+    Words(Hash),
+    /// A full node's own blocks. Such a node keeps its doubts itself, since it answers light wallets by them too.
+    Lattice,
+}
+
+/// A check that has spoken against a payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// What it found.
+    pub check: Check,
+    /// The doubt stands for as long as the store has nothing newer than this.
+    pub basis: Basis,
+}
+
+#[derive(Default)]
+pub(crate) struct Doubts {
+    held: BTreeMap<BlockId, Doubt>,
+    /// Those that the wallet log lacks.
+    unlogged: BTreeSet<BlockId>,
+}
+
+impl Doubts {
+    /// The check that counts, if the store's own is `check`.
+    pub fn weigh(&self, view: &dyn View, send: &BlockId, check: Check) -> Check {
+        let Some(doubt) = self.held.get(send) else { return check };
+        // Finality does not show whether she has handed over goods for it before.
+        if doubt.check == Check::MaybeClaimed {
+            return doubt.check;
+        }
+        let is_final = view.payment(send).is_some_and(|payment| payment.judgement.is_final);
+        let has_news = is_final || view.basis(send) != doubt.basis;
+        if check.allows_accepting() && !has_news { doubt.check } else { check }
+    }
+
+    /// Keeps what a check has found.
+    pub fn note(&mut self, view: &dyn View, send: BlockId, check: Check) {
+        let doubt = Doubt { check, basis: view.basis(&send) };
+        if doubt.basis == Basis::Lattice && check != Check::MaybeClaimed {
+            return;
+        }
+        if self.held.get(&send).is_none_or(|held| *held != doubt && held.check != Check::MaybeClaimed) {
+            self.held.insert(send, doubt);
+            self.unlogged.insert(send);
+        }
+    }
+
+    /// Takes in an entry of the wallet log.
+    pub fn record(&mut self, send: BlockId, doubt: Doubt) {
+        self.held.insert(send, doubt);
+        self.unlogged.remove(&send);
+    }
+
+    /// The entries that the wallet log lacks.
+    pub fn unlogged(&self) -> impl Iterator<Item = LogEntry> {
+        self.unlogged.iter().map(|send| LogEntry::Doubt(*send, self.held[send]))
+    }
+
+    pub fn is_maybe_claimed(&self, send: &BlockId) -> bool {
+        self.held.get(send).is_some_and(|doubt| doubt.check == Check::MaybeClaimed)
+    }
+}
+
+/// What another store of the same device has known against payments, and this one may hold no proof of.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Warnings {
+    /// Each of these counts until a good standing clears it.
+    pub conflicts: BTreeSet<Conflict>,
+    /// The payments whose check has failed. That stands until they are final.
+    pub failed: BTreeSet<BlockId>,
+    /// Those whose check was delayed or unanswered. No other store can tell when that ends, so it stands until they are final.
+    pub unanswered: BTreeSet<BlockId>,
+    /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
+    pub outdated: BTreeMap<BlockId, u64>,
+}
+
+impl Warnings {
+    /// Adds another store's.
+    pub fn extend(&mut self, other: Self) {
+        self.conflicts.extend(other.conflicts);
+        self.failed.extend(other.failed);
+        self.unanswered.extend(other.unanswered);
+        self.outdated.extend(other.outdated);
+    }
+
+    /// What they say of a provisional payment, in a store that has all the blocks up to this checkpoint.
+    pub fn check(&self, send: &BlockId, checkpoint: u64) -> Option<Check> {
+        if self.failed.contains(send) {
+            Some(Check::Failed)
+        } else if self.unanswered.contains(send) {
+            Some(Check::Unanswered)
+        } else if self.outdated.get(send).is_some_and(|number| checkpoint < *number) {
+            Some(Check::Outdated)
+        } else {
+            None
+        }
+    }
+}

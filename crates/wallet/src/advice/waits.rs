@@ -1,0 +1,139 @@
+//! The waits that are no doubt about a payment. Each lasts at most a minute, and then the checks decide.
+//!
+//! While the ledger is in reach, or was in the last minute, "Hand it over" waits for a new payment to become final. No check
+//! can see a rival that is on its way to another gateway, and a link that has just dropped often returns.
+//!
+//! A restart breaks every link, and must not end a wait. So the wallet log says what was in reach, and a start counts that
+//! as having been in reach just now. See `journal/waiting-for-finality.md`.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::{Clock, Timer};
+use serde::{Deserialize, Serialize};
+
+use crate::LogEntry;
+
+/// What a device knows now of the nodes that could judge a payment.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Reach {
+    /// The best one to which a neighbour claims a route or a distance.
+    pub claimed: Nearby,
+    /// Whether the ledger's heartbeats have arrived within the last minute.
+    pub hears_ledger: bool,
+}
+
+/// A node that could judge a payment. The best comes last.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Nearby {
+    /// There is none.
+    #[default]
+    Nobody,
+    /// A certified node that is cut off.
+    Kiosk,
+    /// The ledger.
+    Ledger,
+}
+
+#[derive(Default)]
+pub(crate) struct Waits {
+    /// The best claim of the last minute, and since when it has not been made.
+    claimed: (Nearby, Option<Duration>),
+    /// What was in reach in the minute before the last poll, and what the wallet log says of that.
+    nearby: Nearby,
+    logged: Nearby,
+    /// The payments that wait for finality, and when each began to, oldest first.
+    running: BTreeSet<BlockId>,
+    by_age: VecDeque<(Duration, BlockId)>,
+    /// When this run began, for its first minute.
+    started_at: Option<Duration>,
+    /// What had been in reach before that.
+    before_start: Nearby,
+    /// The payments that the start found unclaimed. Their checks may have been pending.
+    interrupted: Option<BTreeSet<BlockId>>,
+}
+
+impl Waits {
+    /// Takes in an entry of the wallet log.
+    pub fn record(&mut self, nearby: Nearby) {
+        self.logged = nearby;
+    }
+
+    /// The entry that the wallet log lacks, if any.
+    pub fn unlogged(&self) -> Option<LogEntry> {
+        if self.nearby == self.logged { None } else { Some(LogEntry::Nearby(self.nearby)) }
+    }
+
+    /// The wallet log has been read.
+    pub fn start(&mut self, now: Duration) {
+        if self.logged != Nearby::Nobody {
+            (self.claimed, self.started_at) = ((self.logged, Some(now)), Some(now));
+            (self.nearby, self.before_start) = (self.logged, self.logged);
+        }
+    }
+
+    /// Follows what is in reach, and ends the waits that have run out. The `unclaimed` payments have never been accepted, so
+    /// they begin to wait if the ledger has just come in reach.
+    pub fn poll(&mut self, clock: &Clock, reach: Reach, unclaimed: impl Iterator<Item = BlockId>) {
+        let is_over = |since: Duration| is_minute_over(clock, since);
+        let (best, lost_at) = (self.claimed.0, self.claimed.1.unwrap_or(clock.now()));
+        self.claimed =
+            if reach.claimed >= best || is_over(lost_at) { (reach.claimed, None) } else { (best, Some(lost_at)) };
+
+        let was_ledger_near = self.nearby == Nearby::Ledger;
+        self.nearby = if reach.hears_ledger { Nearby::Ledger } else { self.claimed.0 };
+        if self.nearby != Nearby::Ledger {
+            (self.running, self.by_age) = Default::default();
+        } else if !was_ledger_near {
+            unclaimed.for_each(|send| self.begin(clock, send));
+        }
+        while let Some(&(since, send)) = self.by_age.front()
+            && is_over(since)
+        {
+            self.by_age.pop_front();
+            self.running.remove(&send);
+        }
+        if self.started_at.is_some_and(is_over) {
+            (self.started_at, self.before_start) = (None, Nearby::Nobody);
+        }
+    }
+
+    /// A new payment waits for finality, unless the device is simply cut off.
+    pub fn begin(&mut self, clock: &Clock, send: BlockId) {
+        if self.nearby == Nearby::Ledger && self.running.insert(send) {
+            self.by_age.push_back((clock.now(), send));
+            clock.wake_after(Timer::LongestCheck);
+        }
+    }
+
+    /// Takes note of the unclaimed payments that the store has found. The first of those calls has what was on the disk.
+    pub fn note_found(&mut self, sends: impl Iterator<Item = BlockId>) {
+        self.interrupted.get_or_insert_with(|| sends.collect());
+    }
+
+    /// Whether a provisional payment waits for finality. After a restart any may have been waiting.
+    pub fn expects_finality(&self, send: &BlockId) -> bool {
+        self.running.contains(send) || self.before_start == Nearby::Ledger
+    }
+
+    /// The payments that have begun to wait in the last minute.
+    pub fn recent(&self) -> impl Iterator<Item = &BlockId> {
+        self.running.iter()
+    }
+
+    /// Whether a restart may have cut this payment's check short, and the node has not had its time since.
+    pub fn is_check_interrupted(&self, send: &BlockId) -> bool {
+        self.has_just_started() && self.interrupted.as_ref().is_none_or(|sends| sends.contains(send))
+    }
+
+    pub fn has_just_started(&self) -> bool {
+        self.started_at.is_some()
+    }
+}
+
+/// The minute runs while the phone sleeps, but its links then get time to come back.
+fn is_minute_over(clock: &Clock, since: Duration) -> bool {
+    let has_had_links = clock.has_listened(Timer::Relink, since);
+    clock.expired(Timer::LongestCheck, since) && has_had_links
+}

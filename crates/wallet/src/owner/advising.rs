@@ -1,0 +1,59 @@
+//! What the owner keeps so that her advice never improves for want of knowledge.
+
+use kestrel_lattice::{BlockId, Day};
+use kestrel_sync::Clock;
+
+use super::Owner;
+use crate::advice::Reach;
+use crate::{Check, LogEntry, Payment, Trace, View};
+
+impl Owner {
+    /// Tells her which nodes are in reach. Call it before each [`Owner::poll`].
+    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) {
+        self.claims.follow_reach(clock, reach);
+    }
+
+    /// All that she knows for and against a payment to her.
+    pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
+        let mut trace = self.claims.trace(view, send);
+        if self.may_have_accepted_before(view, send) {
+            trace.check = Check::MaybeClaimed;
+        }
+        trace
+    }
+
+    /// The entries that her advice rests on, and that her wallet log lacks. They go before any receive.
+    pub fn unlogged_for_advice(&self) -> Vec<LogEntry> {
+        self.claims.doubts.unlogged().chain(self.claims.waits.unlogged()).collect()
+    }
+
+    /// The new payments that she is not told to accept unless they are final, even if she has claimed them.
+    pub fn awaiting_finality(&self) -> impl Iterator<Item = &BlockId> {
+        self.claims.waits.recent()
+    }
+
+    /// Whether this payment is new, and the ledger may well decide it within seconds.
+    pub(crate) fn expects_finality(&self, send: &BlockId) -> bool {
+        self.claims.waits.expects_finality(send)
+    }
+
+    /// Whether a lost disk may have accepted this payment. No receive need show that she has handed over goods for it.
+    pub(crate) fn may_have_forgotten(&self, view: &dyn View, payment: &Payment) -> bool {
+        let earliest = super::day_of(view, payment).map(Day::start).or(payment.minute);
+        earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none()
+    }
+
+    /// She is claiming this send. Some checks spare a claimed payment, but her own claim is no evidence for it.
+    pub(super) fn keep_doubt(&mut self, view: &dyn View, send: BlockId) {
+        if self.is_withheld(&send) || self.may_have_accepted_before(view, &send) {
+            let check = self.trace(view, &send).check;
+            match check {
+                Check::Passed | Check::Unchecked => {}
+                Check::Pending | Check::Delayed => self.claims.doubts.note(view, send, Check::Unanswered),
+                Check::Failed | Check::Unanswered | Check::Outdated | Check::MaybeClaimed => {
+                    self.claims.doubts.note(view, send, check);
+                }
+            }
+        }
+    }
+}
