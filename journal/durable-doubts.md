@@ -22,8 +22,7 @@ Two warnings rested on what a node lacked, and durability would have kept them:
 | A kiosk called a traveller's earlier payment a replay, since it had seen his newer leaf first. | It marks that warning as the milder kind. The stall heeds it only for a payment that she had not claimed. | `kiosk_warns_of_an_honest_travellers…` |
 | A cut-off full stall called money untraced, since its payer had also claimed a send that the stall lacked. | It ignores such a receive as a light wallet does, until the ledger has been in reach for a minute. | `full_stall_calls_honest_money_risky…`, `full_stall_calls_an_honest_code_risky` |
 
-**The check.** After every flush the deterministic simulation traces each owner's latest eight payments, and all that were in doubt. A doubt may go only in a flush
-that took in part of a bundle, or followed some message other than a route, a note or an offer. It outlasts kills, and power cuts once the page has shown it. The check cannot tell whether that message was relevant.
+**The check.** The deterministic simulation does not check this rule yet. A first version is in the history, and failed 8 of 200 seeds.
 
 **Cost.**
 - One synced entry of the wallet log when the best node in reach changes, which is at most about twice a minute.
