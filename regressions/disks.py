@@ -32,7 +32,7 @@ import notaries  # noqa: E402
 import rig
 from printed_codes import printed_code
 
-GRANT, KEYS, GATEWAYS, STRANGER = 1_000_000, range(9), (1, 2), 9
+GRANT, KEYS, GATEWAYS, STRANGER = 1_000_000, range(10), (1, 2), 9
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 CASES = {}
 
