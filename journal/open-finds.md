@@ -1,7 +1,7 @@
-# Open finds at a973a480
+# Further finds at a973a480
 
 Three independent tests ran the unchanged release build of a973a480 as separate processes, and made 26 finds.
-Each has a test in CI that is expected to fail, with a control. Causes were read in the code, and no cure was tried.
+Each has a test in CI, with a control. Causes were read in the code. Each cure has its own entry, and [the known issues](../docs/known-issues.md) have what is open.
 Paths are under `crates/`, at that commit. "Repeated" is the result of one more run of that build, on a busy machine.
 
 ## The core and light wallets
