@@ -12,6 +12,8 @@ A payment that is still unclaimed when the ledger comes in reach waits too. One 
 
 A neighbour's claim of a route counts as reach, because the route comes seconds before any proof of it, and that was the gap.
 
+At first a phone that fell asleep in town and woke in a village waited the whole minute, which held up 4 of 91 cut-off sales in `bench/travel.py`. After an hour's sleep it now waits 20 s.
+
 **Tests.** `crates/device/tests/light/finality_wait.rs`, for both roles. On real processes: `full_stall_accepts_spent_money_with_a_route_to_the_ledger`,
 and `resting_stall_accepts_spent_money`, whose control had been eased to 2 s and has its 12 s again.
 

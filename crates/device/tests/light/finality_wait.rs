@@ -167,3 +167,13 @@ fn a_check_that_the_ledger_has_left_unanswered_stays_so_with_no_link_and_after_a
     mesh.join(GATEWAY, STALL);
     mesh.within(30, |mesh| is_accepted(mesh, STALL, &send));
 }
+
+#[test]
+fn a_phone_that_wakes_after_hours_with_no_ledger_in_reach_waits_only_20_s() {
+    for mut mesh in towns() {
+        mesh.pause(STALL, 3700);
+        let send = pay_stall(&mut mesh);
+        mesh.throughout(15, |mesh| !is_accepted(mesh, STALL, &send));
+        mesh.within(6, |mesh| is_accepted(mesh, STALL, &send));
+    }
+}

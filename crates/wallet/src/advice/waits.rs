@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::LogEntry;
 
+/// A phone that has slept for so long may be anywhere, so what was in reach before gets only a short time to come back.
+const LONG_SLEEP: Duration = Duration::from_hours(1);
+const AFTER_LONG_SLEEP: Duration = Duration::from_secs(20);
+
 /// What a device knows now of the nodes that could judge a payment.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Reach {
@@ -40,6 +44,9 @@ pub enum Nearby {
 pub(crate) struct Waits {
     /// The best claim of the last minute, and since when it has not been made.
     claimed: (Nearby, Option<Duration>),
+    polled_at: Duration,
+    /// When it woke from a long sleep, if that was just now.
+    woke_at: Option<Duration>,
     /// What was in reach in the minute before the last poll, and what the wallet log says of that.
     nearby: Nearby,
     logged: Nearby,
@@ -67,6 +74,7 @@ impl Waits {
 
     /// The wallet log has been read.
     pub fn start(&mut self, now: Duration) {
+        self.polled_at = now;
         if self.logged != Nearby::Nobody {
             (self.claimed, self.started_at) = ((self.logged, Some(now)), Some(now));
             (self.nearby, self.before_start) = (self.logged, self.logged);
@@ -77,6 +85,7 @@ impl Waits {
     /// they begin to wait if the ledger has just come in reach.
     pub fn poll(&mut self, clock: &Clock, reach: Reach, unclaimed: impl Iterator<Item = BlockId>) {
         let is_over = |since: Duration| is_minute_over(clock, since);
+        self.follow_sleep(clock);
         let (best, lost_at) = (self.claimed.0, self.claimed.1.unwrap_or(clock.now()));
         self.claimed =
             if reach.claimed >= best || is_over(lost_at) { (reach.claimed, None) } else { (best, Some(lost_at)) };
@@ -96,6 +105,16 @@ impl Waits {
         }
         if self.started_at.is_some_and(is_over) {
             (self.started_at, self.before_start) = (None, Nearby::Nobody);
+        }
+    }
+
+    fn follow_sleep(&mut self, clock: &Clock) {
+        if clock.now() >= self.polled_at + LONG_SLEEP && self.claimed.0 != Nearby::Nobody {
+            self.woke_at = Some(clock.now());
+        }
+        self.polled_at = clock.now();
+        if self.woke_at.is_some_and(|at| clock.reached(at + AFTER_LONG_SLEEP)) {
+            (self.woke_at, self.claimed) = Default::default();
         }
     }
 
