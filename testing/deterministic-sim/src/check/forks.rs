@@ -462,6 +462,12 @@ impl World {
         if later.is_some_and(|id| self.observed_at_ledger().get(&id).is_some()) {
             return false;
         }
+        // Her guard may name a block that a crash kept from leaving, so that no other disk has ever had it.
+        let has_never_left =
+            |id: BlockId| self.oracle.unreleased.contains(&id) && !self.oracle.blocks.contains_key(&id);
+        if self.plan.guarded.contains(&host) && later.is_some_and(has_never_left) {
+            return true;
+        }
         let is_gone = |id: &BlockId| {
             self.observed_at_ledger().get(id).is_none()
                 && !(0..self.plan.honest()).any(|other| other != host && self.can_prove(other, id))
