@@ -117,6 +117,12 @@ impl Phone {
         let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
             match permit.use_for(self.handle.with(pay.clone())).await? {
+                // With no neighbour, no voucher is on its way.
+                Err(refusal @ Refusal::UncheckedPayee)
+                    if self.handle.with(|device| device.peers().len()).await? == 0 =>
+                {
+                    return Err(refusal.into());
+                }
                 Err(Refusal::Checking | Refusal::CheckingPayee | Refusal::UncheckedPayee)
                     if began.elapsed() < WAIT_FOR_ANSWER =>
                 {
