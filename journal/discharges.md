@@ -54,6 +54,7 @@ Of 1,500 with the agency, from 2305843009377100000 and 2305843009377200000, five
 - A payment sends one more message of about 30 bytes to its witness, who appends it to a file without a sync. Merges and uplinks carry nothing more.
 - A retried loser costs two blocks. A doubtful one costs up to three floods of the whole mesh and five of its neighbourhood, at 8 bytes a send, after each start.
 - An honest retry is shown to its payee as owed, and flags its payer, until the payer's wallet has heard of the loser and its discharge is final. The same holds for earlier retries after the upgrade.
+- An earlier export took a loser that looks retried for paid, and must still pass the audit. So while a network has no discharge, the audit also passes a new export that was doctored in just that way.
 - Earlier builds cannot read the new message or the new purpose.
 
 ## What remains

@@ -117,7 +117,18 @@ impl LossSearch {
 
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>, debts: &Debts<S>, account: Acct) {
         let address = lattice.address(account);
-        let loss_of = |at| Loss::of(lattice, debts, at);
+        // A cheat can sign any number of rivals that may all be for one order. The agency pays one, so only that is due.
+        let surely_lost = debts.surely_lost(account);
+        let sure = BTreeSet::from_iter(surely_lost.iter().map(|debt| debt.send));
+        let doubtful =
+            BTreeSet::from_iter(debts.lost(account).iter().map(|it| it.send).filter(|at| !sure.contains(at)));
+        let loss_of = |at| {
+            let mut loss = Loss::of(lattice, debts, at)?;
+            if doubtful.contains(&at) {
+                loss.owing.due = 0;
+            }
+            Some(loss)
+        };
 
         let (mut fork_seqs, mut spends) = (BTreeMap::new(), BTreeMap::new());
         for at in lattice.others(account).filter(|at| lattice.status(*at).verdict == Verdict::Lost) {
@@ -144,8 +155,7 @@ impl LossSearch {
             let final_debts = debts.into_iter().filter(|debt| lattice.status(debt.send).is_final);
             sum(final_debts.map(|debt| debt.cents))
         };
-        let [lost, short, stuck] =
-            [debts.lost(account), debts.due_short(account), debts.stuck(account)].map(final_cents);
+        let [lost, short, stuck] = [surely_lost, debts.due_short(account), debts.stuck(account)].map(final_cents);
         if lost > 0 || short > 0 || stuck > 0 {
             let heir = lattice.heir(account).map(|heir| lattice.address(heir));
             self.found.debtors.push(Debtor { account: address, heir, lost, short, stuck });

@@ -54,7 +54,7 @@ fn a_known_cheat_cannot_go_on_buying_through_a_mule() {
         mule.give(&stall, [run]);
         head = paid;
         let page = on_her_page(&stall, &paid);
-        let (advice, origin) = if round == 0 { ("accept", "clean") } else { ("risky", "conflict") };
+        let (advice, origin) = if round == 0 { ("accept", "clean") } else { ("risky", "arrears") };
         assert_eq!([&page["advice"], &page["origin"]], [advice, origin], "round {round}: {page}");
         assert_eq!(page["covered"], 0);
     }

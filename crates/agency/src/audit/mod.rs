@@ -5,6 +5,7 @@
 
 pub mod files;
 mod finding;
+mod retries;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -182,6 +183,7 @@ impl Audit {
             return Err(Finding::UnfoundedLoss(line));
         }
         match first_difference(&losses_csv(&self.losses.rejected), file) {
+            Some(_) if retries::presumes_retries(&self.lattice, &self.losses.rejected, file) => Ok(()),
             Some((line, due)) => Err(Finding::Loss { line, due }),
             None => Ok(()),
         }
