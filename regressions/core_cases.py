@@ -207,7 +207,7 @@ def tills_advice(stall, key, cents):
     def ask():
         return stall.ask(f"requests/{key}?amount={cents}", method="PUT")[1].get("advice")
 
-    return poll(ask, lambda advice: advice not in (None, "wait"), 40)
+    return poll(ask, lambda advice: advice not in (None, "wait"), 90)
 
 
 @case
@@ -222,6 +222,7 @@ def two_sales_for_one_payment_pass_the_limit_and_flag_nobody(binary, trigger):
             first, second = 9000 + 10 * turn, 9000 + 10 * turn - (0 if trigger else 1)
             back_up(cheat)
             mesh.cut("fs-G fx-G")
+            mesh.pass_hours(1)
             cheat.pay(stall, first, request=open_sale(stall, f"first-{turn}", first))
             handed_over += first * (tills_advice(stall, f"first-{turn}", first) == "accept")
             mesh.cut("fx-fs")

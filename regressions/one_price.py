@@ -21,6 +21,7 @@ def say_yes(binary: Path, names: str, is_one_price: bool) -> tuple[bool, str]:
         prices, requests = {"rice": 3000, "oil": 3000 if is_one_price else 3001}, {}
         back_up(payer)
         mesh.cut(f"{s}-G {x}-G")
+        mesh.pass_hours(1)
         for key, cents in prices.items():
             requests[key] = ask_for(stall, payer, key, cents)
             payer.pay(stall, cents, key, request=requests[key])
@@ -68,6 +69,7 @@ def sales_that_are_paid_in_parts_pass_the_limit(binary: Path, trigger: bool) -> 
             price, keys = 7200 + 80 * turn, [f"town-{turn}-{part}" for part in range(parts)]
             back_up(cheat)
             mesh.cut("fs-G fx-G")
+            mesh.pass_hours(1)
             request = ask_for(stall, cheat, f"first-{turn}", price)
             for _ in keys:
                 cheat.pay(stall, price // parts, request=request)
@@ -102,6 +104,7 @@ def lost_disk_frees_the_limit_of_an_unpaid_sale(binary: Path, trigger: bool) -> 
         stall.keeps_guard = True
         back_up(cheat)
         mesh.cut("s-G fx-G h-G")
+        mesh.pass_hours(1)
         cheat.pay(stall, 9000, request=ask_for(stall, cheat, "first", 9000))
         assert tills_advice(stall, "first", 9000) == "accept"
         mesh.cut("fx-s")
