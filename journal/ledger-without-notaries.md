@@ -20,3 +20,11 @@ Every rig now starts four notaries. The tests of listening, and those that need 
 ## The deadline ran with no link
 **Found by** a review of the operator's tools. A ledger with no link to any gateway counted that time towards a send's deadline, though no money could reach it.
 It now counts none while it knows gateways and none is linked. The test is `time_with_no_gateway_linked_does_not_count`.
+
+## Waiting sends slowed every ballot
+**Found by** two attacks on light wallets, on a busy machine, once their ledger had notaries. Beside a cheat's 120,000 waiting sends, finality took over 12 s.
+
+**Cause.** Each answer of a notary needs the settlement's lock. The ledger's status sorted all waiting sends twice under that lock, three times a step, and a step that outlasted its interval was followed by the next at once.
+
+**Fix.** The status takes no time, and the next step waits up to a second for an open ballot. **Test.** `treadmill_open_queries_about_a_long_waiting_chain_do_not_silence_a_gateway`, which failed only on an overloaded machine.
+On a core that three busy loops shared, it took 52 s before and 40 s after, in one run each.

@@ -45,6 +45,8 @@ pub(crate) struct Deadline {
     exposed_for: BTreeMap<Address, Duration>,
     /// The held-up sends whose verdict was `waiting`.
     waiting: Vec<BlockId>,
+    /// How long the oldest of those has waited.
+    longest_wait: Duration,
     /// The sends that the last proposal postponed.
     postponed: Vec<BlockId>,
 }
@@ -59,6 +61,7 @@ impl Deadline {
             waits: BTreeMap::new(),
             exposed_for: BTreeMap::new(),
             waiting: Vec::new(),
+            longest_wait: Duration::ZERO,
             postponed: Vec::new(),
         }
     }
@@ -124,6 +127,7 @@ impl Deadline {
             }
             self.waits.insert(id, waited);
         }
+        self.longest_wait = self.waiting.iter().map(|id| self.waits[id]).max().unwrap_or_default();
     }
 
     /// Whether this waiting or postponed send is to be anchored now. Forcing a send forces those before it in its account.
@@ -153,6 +157,11 @@ impl Deadline {
         } else {
             self.limit
         }
+    }
+
+    /// How many sends wait, and how long the oldest has. It takes no time, however many a cheat has made.
+    pub fn totals(&self) -> (usize, Duration) {
+        (self.waiting.len(), self.longest_wait)
     }
 
     /// The sends that wait, oldest first, each with how long it has.

@@ -14,6 +14,8 @@ use crate::{Database, Request, RosterFile, Settings, Settlement, State, check_lo
 
 /// A ledger that waits for a witness says so again after this long.
 const REMIND_EVERY: Duration = Duration::from_secs(600);
+/// The next interval's work waits at most this long for the notaries' answers.
+const AWAIT_BALLOT: Duration = Duration::from_secs(1);
 const OUTDATED_ROSTER: &str = "the roster's file is older than the roster in force, so it is ignored. If it was meant to \
     replace that, check the agency's clock, and run `kestrel appoint-notaries` again";
 
@@ -110,6 +112,20 @@ impl Driver {
                 (logged, logged_at) = (news, Instant::now());
             }
             std::thread::park_timeout(due.saturating_sub(self.started.elapsed()));
+            self.await_ballot();
+        }
+    }
+
+    /// Each answer of a notary needs the settlement. If an interval's work holds that for longer than an interval, as
+    /// beside a cheat's many waiting sends, a ballot would otherwise take one interval's work for each answer.
+    fn await_ballot(&self) {
+        let is_open = || {
+            let mut settlement = self.settlement.lock();
+            settlement.state() == State::Signing && settlement.notaries().has_open_ballot()
+        };
+        let began = Instant::now();
+        while began.elapsed() < AWAIT_BALLOT && is_open() {
+            std::thread::park_timeout(AWAIT_BALLOT / 20);
         }
     }
 

@@ -139,6 +139,7 @@ impl Settlement {
     pub fn report(&self) -> SettlementReport {
         // After an equivocation no process signs, and this one reads no more.
         let others_may_sign = !matches!(self.state, State::Equivocation(_));
+        let (waiting_sends, longest_wait) = self.deadline.totals();
         SettlementReport {
             state: self.state(),
             awaited_gateways: self.awaited_gateways(),
@@ -151,8 +152,8 @@ impl Settlement {
             closing_orders: self.closings.recorded_orders(),
             write_off: self.write_off.list(),
             is_over_quota: self.closings.is_over_quota(),
-            waiting_sends: self.waiting_sends().len(),
-            longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
+            waiting_sends,
+            longest_wait,
         }
     }
 

@@ -234,6 +234,11 @@ impl Proposer {
         std::mem::take(&mut self.chosen)
     }
 
+    /// Whether it awaits promises or votes.
+    pub(crate) fn has_open_ballot(&self) -> bool {
+        matches!(self.attempt, Attempt::Preparing(..) | Attempt::Accepting(..))
+    }
+
     pub(crate) fn has_chosen(&self) -> bool {
         !self.chosen.is_empty()
     }
