@@ -243,7 +243,10 @@ impl Process {
         let enrolment = payee.identity.enrolment.as_ref().unwrap();
         let voucher = hex::encode(postcard::to_stdvec(&(&enrolment.registrar, &enrolment.voucher)).unwrap());
         let code = json!({ "text": format!("kestrel:{}?voucher={voucher}", payee.identity.address()) });
-        assert_eq!(self.call("POST /v1/request/read HTTP/1.1", &code.to_string()).1["payee_checked"], true);
+        assert_eq!(
+            self.call("POST /v1/request/read HTTP/1.1\r\nContent-Type: application/json", &code.to_string()).1["payee_checked"],
+            true
+        );
     }
 
     /// Its owner stops waiting for the ledger. Only for a wallet that is being set up from a bare key, or one that the
