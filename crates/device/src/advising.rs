@@ -33,6 +33,11 @@ impl<D: Disk> Device<D> {
         if let Some(full) = self.role.full_mut() {
             full.extend_wait_to(account.owner.awaiting_finality());
             full.share_lag();
+        }
+        if self.full().is_some_and(|full| full.are_doubts_due(&self.cx))
+            && self.keep_all()
+            && let Some(full) = self.role.full_mut()
+        {
             full.save_doubts(&mut self.cx);
         }
     }

@@ -40,22 +40,25 @@ impl DoubtsFile {
 }
 
 impl<D: Disk> Full<D> {
-    /// A merge decides disputes all the time, so that is written at most once in [`Timer::Retry`]. A new doubt is written at once.
-    pub(crate) fn save_doubts(&mut self, cx: &mut Context<D>) {
+    fn held_doubts(&self) -> (Option<u64>, InDoubt) {
         // A wait that is running covers every block until the node stops.
-        let doubts = (self.lattice.dispute_revision(), self.lag().in_doubt(Ref(u32::MAX)));
-        let file = &mut self.doubts;
-        if doubts == file.saved {
-            return;
-        }
+        (self.lattice.dispute_revision(), self.lag().in_doubt(Ref(u32::MAX)))
+    }
+
+    /// A merge decides disputes all the time, so that is written at most once in [`Timer::Retry`]. A new doubt is due at once.
+    pub(crate) fn are_doubts_due(&self, cx: &Context<D>) -> bool {
+        let (doubts, file) = (self.held_doubts(), &self.doubts);
+        let has_new = self.lattice.disputes().additions != file.additions || doubts.1 != file.saved.1;
+        let is_urgent = has_new || doubts == (None, None);
+        doubts != file.saved && (is_urgent || file.written_at.is_none_or(|at| cx.clock.expired(Timer::Retry, at)))
+    }
+
+    /// The blocks that have ended any doubt must be durable by now.
+    pub(crate) fn save_doubts(&mut self, cx: &mut Context<D>) {
+        let (doubts, additions, file) = (self.held_doubts(), self.lattice.disputes().additions, &mut self.doubts);
         if doubts == (None, None) {
             cx.disk.remove(FILE);
             *file = DoubtsFile::default();
-            return;
-        }
-        let additions = self.lattice.disputes().additions;
-        let has_new_doubt = additions != file.additions || doubts.1 != file.saved.1;
-        if !has_new_doubt && file.written_at.is_some_and(|at| !cx.clock.expired(Timer::Retry, at)) {
             return;
         }
         file.written_at = Some(cx.clock.now());

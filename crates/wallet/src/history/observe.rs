@@ -60,7 +60,8 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
-        None if is_rejected && moved == 0 && owner.may_have_forgotten(view, &payment) => {
+        // A cheat can backdate any number of provisional losers.
+        None if is_rejected && is_final && moved == 0 && owner.may_have_forgotten(view, &payment) => {
             observation.relied_on = owing.owed.saturating_add(owing.repaid)
         }
         None if is_batched => observation.relied_on = entry.cents,
