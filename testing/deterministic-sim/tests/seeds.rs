@@ -59,11 +59,14 @@ fn replay(seed: u64) {
 }
 
 /// The seed of an open bug. It may pass for the same reason, so it is listed in `regressions/expected-failures.txt`, and
-/// never marked `should_panic`. It may fail only with that bug's message.
+/// never marked `should_panic`. It may fail only with that bug's messages.
 #[allow(dead_code, reason = "at times no seed is open")]
-fn replay_open(seed: u64, message: &str) {
+fn replay_open(seed: u64, messages: &[&str]) {
     let failure = run(seed, false).violation.map(|violation| violation.to_string());
-    assert!(failure.as_ref().is_none_or(|it| it.contains(message)), "seed {seed} fails in another way: {failure:?}");
+    assert!(
+        failure.as_ref().is_none_or(|it| messages.iter().any(|message| it.contains(message))),
+        "seed {seed} fails in another way: {failure:?}"
+    );
     known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
@@ -151,17 +154,25 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
         .for_each(replay);
 }
 
+/// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
+const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
+    "has not caught up",
+    "has not claimed",
+    "has balances (1449, 1383), and the ledger says (1449, 1449)",
+    "as lost (provisional, moving 0), and it is lost (final, moving 0)",
+];
+
 /// B26: in a line of 25 or 29 with a lying relay, a light wallet is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(5449078041564, "as lost (provisional, moving 0), and it is lost (final, moving 0)");
-    replay_open(1200000040, "has balances (1449, 1383), and the ledger says (1449, 1449)");
+    replay_open(5449078041564, &LIGHT_WALLET_IS_BEHIND);
+    replay_open(1200000040, &LIGHT_WALLET_IS_BEHIND);
 }
 
 /// B26: in a slow line of 27 with no liar, a wallet is still fetching leaves after 300 s.
 #[test]
 fn a_long_slow_line_settles_in_five_minutes() {
-    replay_open(91005322, "as lost (provisional, moving 0), and it is lost (final, moving 0)");
+    replay_open(91005322, &LIGHT_WALLET_IS_BEHIND);
 }
 
 /// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.
@@ -192,13 +203,13 @@ fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
 /// B30: a link loses only the message with a new ledger key, which no real link can. That key's checkpoints then look forged.
 #[test]
 fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
-    replay_open(90005905, "hung up on an honest peer");
+    replay_open(90005905, &["hung up on an honest peer"]);
 }
 
 /// B30: a wiped wallet waits for income that no disk has, and so answers no look-up. The simulation's owner never overrules that.
 #[test]
 fn a_wallet_whose_income_is_on_no_disk_answers_look_ups() {
-    replay_open(90780622, "has not found");
+    replay_open(90780622, &["has not found"]);
 }
 
 /// The answer crossed the restart of its link for a new ledger key. There is no directed test.
@@ -217,7 +228,7 @@ fn a_forgotten_payment_is_not_claimed_again_after_a_restart() {
 /// B30: just after an equivocation, a neighbour names an owner's forgotten block with no proof. She leaves, and forks.
 #[test]
 fn an_answer_after_an_equivocation_stops_an_old_disk() {
-    replay_open(2002017223, "though an answer had told it of that block");
+    replay_open(2002017223, &["though an answer had told it of that block"]);
 }
 
 /// The plan was above the agency's reserve.
