@@ -78,7 +78,8 @@ impl Claims {
     pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
         let mut trace = view.trace(send);
         trace.check = self.doubts.weigh(view, send, trace.check);
-        let is_interrupted = self.waits.is_check_interrupted(send) && is_claimable(view, send);
+        let is_interrupted =
+            self.waits.is_check_interrupted(send) && is_claimable(view, send) && !view.is_reported(send);
         if trace.check == Check::Unchecked && is_interrupted && view.basis(send) == Basis::Nothing {
             trace.check = Check::Pending;
         }
@@ -118,7 +119,9 @@ impl Claims {
             self.untraced.append(&mut self.due);
         }
         let (withheld_revision, withheld_at) = self.withheld_as_of;
-        let is_stale = !self.withheld.is_empty() && withheld_revision != revision;
+        // A report can end an interrupted check, and change nothing else.
+        let may_be_reported = self.awaits_check && self.waits.has_just_started();
+        let is_stale = !self.withheld.is_empty() && (withheld_revision != revision || may_be_reported);
         let is_urgent = self.awaits_check && self.withheld.len() <= FEW_WITHHELD;
         if is_stale && (is_urgent || clock.expired(Timer::Retrace, withheld_at)) {
             (self.withheld_as_of, self.awaits_check) = ((revision, clock.now()), false);
