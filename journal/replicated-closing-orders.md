@@ -30,3 +30,7 @@ Two options were not built. Dropping the notes at a restore loses the order whil
 - A checkpoint that carries out recalls reads every unclaimed send.
 - A correction that has not reached the ledger cannot stop it. Nor can the ledger know that a recalled account was used in a valley that is cut off.
 - If the agency's clock and disk both go back, and its node restarts between a correction and its next link, the earlier order wins. The list of closings then shows that one.
+
+## Notaries of format 4
+An independent test of the upgrade found that no earlier notary started any more, since its store demanded the ledger's latest format. It now opens and relabels one of format 4.
+The test is in `ledger/src/notary/store.rs`.

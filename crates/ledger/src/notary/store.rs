@@ -11,6 +11,8 @@ use crate::DatabaseError;
 use crate::database::{FORMAT, sync_write_ahead_log};
 
 const FILE: &str = "notary.sqlite";
+/// Notaries came with this format. Later ones read its record and entries as they are.
+const FIRST_FORMAT: u32 = 4;
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;";
 const SCHEMA: &str = "CREATE TABLE record (id INTEGER PRIMARY KEY CHECK (id = 1), record BLOB NOT NULL) STRICT;
     CREATE TABLE entries (ledger BLOB, number INTEGER, entry BLOB NOT NULL, PRIMARY KEY (ledger, number)) STRICT;";
@@ -28,12 +30,14 @@ impl SqliteStore {
     pub fn open(folder: &Path) -> Result<Self, DatabaseError> {
         let connection = Connection::open(folder.join(FILE))?;
         let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if format != 0 && format != FORMAT {
+        if format != 0 && !(FIRST_FORMAT..=FORMAT).contains(&format) {
             return Err(DatabaseError::Format(folder.display().to_string(), format));
         }
         connection.execute_batch(SETTINGS)?;
         if format == 0 {
             connection.execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT"))?;
+        } else if format < FORMAT {
+            connection.pragma_update(None, "user_version", FORMAT)?;
         }
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
         sync_write_ahead_log(&connection)?;
@@ -92,5 +96,23 @@ impl NotaryStore for SqliteStore {
     fn entry(&mut self, ledger: Address, number: u64) -> Result<Vec<u8>, DatabaseError> {
         let mut select = self.0.prepare_cached("SELECT entry FROM entries WHERE ledger = ? AND number = ?")?;
         Ok(select.query_row(params![ledger.0, number as i64], |row| row.get(0))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_of_any_earlier_format_opens_whole_and_a_later_one_is_refused() {
+        for format in FIRST_FORMAT..=FORMAT + 1 {
+            let folder = tempfile::tempdir().unwrap();
+            let mut store = SqliteStore::open(folder.path()).unwrap();
+            store.save(b"votes", Address::default(), &[]).unwrap();
+            store.0.pragma_update(None, "user_version", format).unwrap();
+            drop(store);
+            let record = SqliteStore::open(folder.path()).ok().and_then(|mut store| store.record().unwrap());
+            assert_eq!(record, if format <= FORMAT { Some(b"votes".to_vec()) } else { None });
+        }
     }
 }
