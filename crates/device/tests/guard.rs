@@ -104,3 +104,21 @@ fn a_power_cut_is_not_taken_for_a_restore() {
         assert!(mesh.is_final(PAYER, &send) && mesh[PAYER].has_compared(), "{kinds}");
     }
 }
+
+#[test]
+fn a_guard_of_format_9_stops_an_old_disk() {
+    let (mut mesh, mut guard) = (Mesh::new("LGll"), MemoryDisk::default());
+    let backup = mesh.backup(PAYER);
+    mesh.join(PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, 700);
+    let record = [&send.seq.to_le_bytes()[..], &send.hash.0].concat();
+    let bytes = [&record[..], &mesh[PAYER].network().subject(&record).0].concat();
+    let mut file = kestrel_store::Disk::open(&mut guard, &format!("guard-{}", send.account)).unwrap();
+    kestrel_store::File::append(&mut file, &bytes).unwrap();
+
+    mesh.start_from(PAYER, backup);
+    mesh[PAYER].open_guard(guard, &[]).unwrap();
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.wait(200);
+    assert_eq!(mesh[PAYER].readiness(), Some(Readiness::MissingBlocks));
+}

@@ -80,13 +80,24 @@ impl Receives {
 }
 
 /// None for a file that is empty, torn or of another network.
-pub(super) fn decode(network: &Network, bytes: &[u8]) -> Option<(Record, Receives)> {
+pub(super) fn decode(network: &Network, owner: Address, bytes: &[u8]) -> Option<(Record, Receives)> {
+    if let Some(block) = decode_format_9(network, owner, bytes) {
+        return Some((Record { block: Some(block).filter(|it| it.seq > 0), ..Record::default() }, Receives::default()));
+    }
     let (sector, receives) = bytes.split_at_checked(RECORD_BYTES)?;
     let (checksum, record) = sector.split_first_chunk()?;
     if network.subject(record) != Hash(*checksum) {
         return None;
     }
     Some((postcard::from_bytes(record).ok()?, postcard::from_bytes(receives).unwrap_or_default()))
+}
+
+/// That had only the last block's sequence number and hash, and then their checksum.
+fn decode_format_9(network: &Network, account: Address, bytes: &[u8]) -> Option<BlockId> {
+    let (record, rest) = bytes.split_first_chunk::<36>()?;
+    let (seq, hash) = record.split_first_chunk()?;
+    let block = BlockId { account, seq: u32::from_le_bytes(*seq), hash: Hash(*hash.first_chunk()?) };
+    if network.subject(record) == Hash(*rest.first_chunk()?) { Some(block) } else { None }
 }
 
 pub(super) struct GuardFile<D> {

@@ -59,7 +59,7 @@ impl<D: Disk> Device<D> {
         let Some(owner) = self.owner() else { return Ok(()) };
         let (network, logged) = (self.role.network().clone(), owner.last_logged());
         let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
-        let (mut record, mut receives) = merge(&network, &bytes, others);
+        let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
         // The last run may have stopped between writing the wallet log and the guard.
         if let Some(logged) = logged
             && self.is_logged_after(logged, record.block)?
@@ -209,14 +209,14 @@ impl<D: Disk> Guard<D> {
 }
 
 /// The latest of what a guard's own file and its other ones say.
-fn merge(network: &Network, own: &[u8], others: &[Vec<u8>]) -> (Record, Receives) {
-    let (mut record, mut receives) = file::decode(network, own).unwrap_or_default();
+fn merge(network: &Network, owner: kestrel_lattice::Address, own: &[u8], others: &[Vec<u8>]) -> (Record, Receives) {
+    let (mut record, mut receives) = file::decode(network, owner, own).unwrap_or_default();
     let digest = network.subject(&others.concat());
     if record.merged == digest {
         return (record, receives);
     }
     record.merged = digest;
-    for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, bytes)) {
+    for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, owner, bytes)) {
         record.finality = record.finality.max(other.finality);
         if other.block > record.block {
             (record.block, receives) = (other.block, other_receives);
