@@ -325,3 +325,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Sends at one price were taken for each other](sends-at-one-price.md) |
 | | [A payment to an address that nobody has enrolled was lost](unenrolled-payee.md) |
 | | [Waiting for finality while the ledger is in reach](waiting-for-finality.md) |
+| | [What independent tests found in the fixes](finds-in-the-fixes.md) |
