@@ -703,8 +703,6 @@ fn a_victim_of_a_forgery_who_restarts_as_the_new_key_arrives_claims_again() {
 fn the_owner_can_overrule_the_wait_for_the_ledger_s_word_on_such_a_block() {
     for kinds in ["LGF", "LGl"] {
         let (mut mesh, block) = forge_in_a_cut_off_village(kinds, false);
-        // A gift within a minute of the cut would wait for finality.
-        mesh.wait(60);
         let gift = mesh.pay(GATEWAY, PHONE, 1);
         mesh.wait(10);
         assert!(mesh[PHONE].overrule_wait().unwrap());
