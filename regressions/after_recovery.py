@@ -48,7 +48,7 @@ def move_notaries(mesh: Mesh) -> None:
     wanted = {member.split("@")[0] for member in members}
     need(lambda: {it["address"] for it in (ledger.call("settlement") or {}).get("notaries", [])} == wanted, "move")
     need(lambda: notaries_have_all(ledger), "whole notaries")
-    for notary in mesh.witnesses[:4]:
+    for notary in mesh.witnesses[:4]:  # type: ignore[attr-defined]
         notary.kill()
 
 
