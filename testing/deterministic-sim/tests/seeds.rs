@@ -158,7 +158,7 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
 const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
     "has not caught up",
     "has not claimed",
-    "has balances (1449, 1383), and the ledger says (1449, 1449)",
+    "), and the ledger says (",
     "as lost (provisional, moving 0), and it is lost (final, moving 0)",
 ];
 

@@ -224,7 +224,9 @@ fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_cou
     let first = pay(&replay, &village.account(2), 3000);
     wait(&far, &first, json!({ "advice": "accept", "check": "unchecked", "claimed": true }));
     drop(far);
-    assert_eq!(replay.call("POST /v1/request/read", &printed_code).unwrap()["payee_checked"], true);
+    let headers = format!("{}Content-Type: application/json\r\n", replay.token().unwrap());
+    let (_, read) = replay.request("POST /v1/request/read", &headers, &printed_code).unwrap();
+    assert_eq!(read["payee_checked"], true, "{read}");
     let second = pay(&replay, &village.account(4), 2000);
     drop(replay);
 
