@@ -208,7 +208,7 @@ impl Owner {
     fn has_room_for_one(&self, debt: &Liability, rival: &BlockId) -> bool {
         let Some(request) = self.request_of(rival).or(self.request_of(&debt.send)) else { return false };
         let asked = self.sales.asked.get(&Sale { payee: debt.to, request });
-        asked.is_none_or(|asked| asked.cents() / 2 < debt.face.cents())
+        asked.is_some_and(|asked| asked.cents() / 2 < debt.face.cents())
     }
 
     fn compared_order(&self, send: &BlockId, review: &mut Review) -> OrderIdentity {
