@@ -18,6 +18,10 @@ export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor:
 /** How many tests of a long file run at once. They mostly wait. */
 export const AT_ONCE = Math.max(2, Math.floor(availableParallelism() / 8));
 const PATIENCE_MS = 60_000;
+// "Hand it over" waits a full minute for finality if the ledger has just gone.
+const ACCEPT_WITHIN_MS = 75_000;
+/** @type {(selector: string) => number} */
+const patienceFor = (selector) => (selector.includes(".accept") ? ACCEPT_WITHIN_MS : PATIENCE_MS);
 /** A wallet that has lost its disk listens to its neighbours for 12 s. */
 const LONGER_THAN_LISTENING_MS = 14_000;
 /** How much of the nodes' logs a failing test prints. */
@@ -260,7 +264,8 @@ export const tap = (page, name) => page.getByRole("button", { name }).or(page.ge
 export const codeOn = (till) => till.locator(".request").innerText();
 
 /** Waits until such an element has this text. */
-export const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+export const sees = (page, selector, hasText) =>
+  page.locator(selector, { hasText }).first().waitFor({ timeout: patienceFor(selector) });
 
 /** Checks that nothing sticks out sideways, and leaves a screenshot if they are wanted. */
 export async function shot(page, name) {

@@ -25,6 +25,9 @@ These are the other two. Causes were read in the code. The open ones are expecte
 - The rigs read a payee's code whenever an order gets `unchecked-payee`, so they would miss a needless refusal.
 - The seeds of the long lines may fail with any of four symptoms, where each had one.
 
+Two later changes have had no second reader. `kestrel sim` accepts a 409 that names a short send, which the contract now allows.
+The browser tests allow "Hand it over" 75 s, since their 60 s raced the wait for finality.
+
 ## Trade and settlement at 4929103f
 These are single runs on a shared machine.
 - `bench/travel.py --seed 270109`: all 141 sales were accepted, 98 of them cut off, and nobody was unpaid.

@@ -119,9 +119,13 @@ fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut 
                     || key.log.role == Role::Cheat
                     || record.before.contains_key(&send.id)
             };
+            // The wallet repays a short send, so an order like it may be the same purchase.
+            let is_named_debt = |send: &Block| {
+                send.verdict == crate::history::Verdict::Unfunded && call.error.contains(send.id.as_str())
+            };
             let mut alike = record.ledger.values().filter(|send| terms(send) == wanted(key.log, order));
             require(
-                alike.any(is_forgotten) || record.settled.is_none(),
+                alike.any(|send| is_forgotten(send) || is_named_debt(send)) || record.settled.is_none(),
                 "which is like no payment that it can have forgotten",
             );
             let is_answered = |(answered, pay): &(f64, &Pay)| *answered < call.sent && pay.call.told.is_some();
