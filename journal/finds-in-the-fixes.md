@@ -33,3 +33,16 @@ These are single runs on a shared machine.
 - `bench/travel.py --seed 270109`: all 141 sales were accepted, 98 of them cut off, and nobody was unpaid.
 - `kestrel sim long-outage`, seed 1170447008: it settled 29.8 s after the last fault, with 12,120 of 12,136 payments saved and 18 missed. The p99 to saved was 5.4 s.
   It failed, as it does at a973a480, because look-ups got 503 afterwards (15 times). Every other check held.
+
+`kestrel sim road --seed 270109` ran three times on each release build, in turn, on 32 idle cores. Every check held in all six, with 63 to 69 counted excuses in each new run. Times are in seconds.
+
+| Commit | Run | Saved, median / p99 | Final, median / p99 | All right after | Wall | CPU |
+|---|---|---|---|---|---|---|
+| a973a480 | 1 | 0.314 / 4.15 | 58.2 / 131.3 | 8.7 | 302 | 2151 |
+| a973a480 | 2 | 0.315 / 4.30 | 49.2 / 131.7 | 9.2 | 302 | 1994 |
+| a973a480 | 3 | 0.305 / 3.58 | 56.9 / 132.0 | 14.2 | 311 | 1943 |
+| 4929103f | 1 | 0.397 / 6.00 | 69.2 / 131.3 | 47.6 | 340 | 2266 |
+| 4929103f | 2 | 0.395 / 5.06 | 50.9 / 132.9 | 9.7 | 313 | 2163 |
+| 4929103f | 3 | 0.390 / 4.76 | 65.6 / 130.8 | 23.8 | 328 | 2177 |
+
+Saving is 26% slower at the median, and processor time is up 9%. Neither was traced to a single fix. The guard adds a sync to each payment, and a cut-off payer now asks for a voucher.
