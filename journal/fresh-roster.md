@@ -19,5 +19,12 @@ If the agency has lost both files as well, only a gateway in reach can tell.
 A ledger began a change on one old notary's answer, so a crash in the middle of one change and a start with another roster sufficed. It now hears a quorum first, which includes any two that have the earlier change.
 The test is `a_ledger_that_has_heard_no_quorum_begins_no_change_of_the_roster`.
 
-Two running ledgers can still do it. Letting the higher serial number win is unsafe: the lower may have taken over, with a third notary that has since forgotten it.
-A cure needs ballots for rosters, and was not built. `two_changes_of_the_roster_at_once_do_not_split_the_notaries` is expected to fail.
+Two running ledgers could still do it. Letting the higher serial number win is unsafe: the lower may have taken over, with a third notary that has since forgotten it.
+
+**Fix.** No ballots for rosters were needed, since nobody has to choose between the two. A configuration is later than another if it has added and retired all the rosters that the other has.
+Any two have a *join*, which needs a quorum of each roster that neither has retired, and ends with the latest. Configurations on notaries' disks are read as they were.
+
+**Tests.** `two_changes_of_the_roster_at_once_do_not_split_the_notaries`. `configurations_that_get_a_quorum_form_one_chain_and_each_fences_those_before_it` draws 2,000 histories of five rosters.
+The exhaustive model still has only one change of the roster.
+
+**Cost.** A change that was begun and overtaken must now be finished too, so a quorum of its notaries must run until the ledger no longer lists them.

@@ -40,7 +40,7 @@ mod write_off;
 
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
-    back_up_range, create, gateways, open, restore, restore_folder, restore_postgres,
+    back_up_range, create, gateways, has_notaries, open, restore, restore_folder, restore_postgres,
 };
 pub use decisions::InheritedDecisions;
 pub use driver::run;
@@ -50,8 +50,8 @@ pub use kestrel_node::SettlementState as State;
 pub use notary::net::client::RosterFile;
 pub use notary::net::server::{ServeError, serve_notary};
 pub use notary::{
-    AnyNotary, Member, Notary, NotaryAnswer, NotaryError, NotaryHistory, NotaryRequest, NotaryStore, Proposer, Roster,
-    RosterError, Rosters, SqliteStore, Survey, SurveyError,
+    AnyNotary, Member, Notary, NotaryAnswer, NotaryError, NotaryFolder, NotaryHistory, NotaryRequest, NotaryStore,
+    Proposer, Roster, RosterError, Rosters, SqliteStore, Survey, SurveyError,
 };
 pub use request::{Request, Response, catch_up, check_log, count_entry};
 pub use settings::Settings;

@@ -618,7 +618,14 @@ impl Settlement {
     fn inform_notaries(&mut self) {
         let has_listened = !self.witnesses.is_listening() && !self.is_restored();
         let (notaries, Some(tip)) = (&mut self.witnesses.notaries, self.tip) else { return };
-        let recorded_roster = self.notes.notes.get(&Note::Notaries).copied();
-        notaries.follow(LedgerView { tip, is_behind: tip.number < self.shown_at_read, recorded_roster, has_listened });
+        let [recorded_roster, earliest_roster] =
+            [Note::Notaries, Note::EarliestRoster].map(|note| self.notes.notes.get(&note).copied());
+        notaries.follow(LedgerView {
+            tip,
+            is_behind: tip.number < self.shown_at_read,
+            recorded_roster,
+            earliest_roster,
+            has_listened,
+        });
     }
 }

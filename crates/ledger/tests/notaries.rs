@@ -146,7 +146,6 @@ fn a_ledger_that_has_heard_no_quorum_begins_no_change_of_the_roster() {
 }
 
 #[test]
-#[should_panic(expected = "the notaries are split")]
 fn two_changes_of_the_roster_at_once_do_not_split_the_notaries() {
     assert!(signs_after_two_changes(true), "the notaries are split");
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Address;
-use kestrel_ledger::{Note, Sqlite};
+use kestrel_ledger::Sqlite;
 use kestrel_store::Folder;
 
 use super::{Place, read};
@@ -76,7 +76,7 @@ pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> R
     };
     let mut database = read(place.data.as_deref(), place.database.as_deref())?;
     println!("The database has all checkpoints up to number {}.", database.tip()?.number);
-    if database.operator_notes()?.contains_key(&Note::Notaries) {
+    if kestrel_ledger::has_notaries(&database.notes()?) {
         println!("Once started, the ledger fetches all later ones from its notaries.");
         return Ok(());
     }

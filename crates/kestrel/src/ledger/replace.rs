@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Address, BlockId, Lattice, Network, Proof, Ref, SecretKey};
 use kestrel_ledger::{
-    AnyNotary, Change, Database, DatabaseError, HandoverPlan, InheritedDecisions, NotaryHistory, Note, NoteChanges,
+    Change, Database, DatabaseError, HandoverPlan, InheritedDecisions, NotaryFolder, NotaryHistory, Note, NoteChanges,
     Postgres, Settings, SqliteStore, Tip,
 };
 use kestrel_node::files::{self, KeyFile};
@@ -156,7 +156,9 @@ struct Sides {
     /// The gateways that their databases list.
     gateways: BTreeSet<Address>,
     /// The folders of notaries among them.
-    notaries: Vec<AnyNotary>,
+    notaries: Vec<NotaryFolder>,
+    /// The serial number of the latest roster that their databases know to have taken over.
+    recorded_roster: Option<u64>,
     /// The notes that the new database inherits.
     notes: NoteChanges,
     decisions: InheritedDecisions,
@@ -193,9 +195,9 @@ impl Sides {
     ) -> Result<()> {
         let mut folder = Folder::lock(data)?;
         if SqliteStore::is_in(data) {
-            let mut notary = AnyNotary::in_folder(network, data)?;
-            self.add_database(args, &mut NotaryHistory(&mut notary), network)?;
-            self.notaries.push(notary);
+            let mut stopped = NotaryFolder::open(network, data)?;
+            self.add_database(args, &mut NotaryHistory(&mut stopped.notary), network)?;
+            self.notaries.push(stopped);
             self._locks.push(folder);
             return Ok(());
         }
@@ -238,6 +240,7 @@ impl Sides {
         self.decisions.inherit(database)?;
         let notes = database.notes()?;
         self.gateways.extend(kestrel_ledger::gateways(&notes));
+        self.recorded_roster = self.recorded_roster.max(notes.get(&Note::Notaries).copied());
         let inherited = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_) | Note::Waiting(_)));
         for (note, value) in inherited {
             let known = self.notes.entry(note).or_default();

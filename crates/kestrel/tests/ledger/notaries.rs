@@ -206,6 +206,27 @@ fn a_new_ledger_key_needs_a_quorum_of_notaries_and_the_operators_word_on_what_on
 }
 
 #[test]
+fn neither_old_copies_of_retired_notaries_folders_nor_three_copies_of_one_folder_are_a_quorum() {
+    let valley = Valley::forge();
+    let (retired, ledger) = (valley.four_notaries(), valley.ledger(FLAGS));
+    settled(&[&ledger, &valley.gateway(1)]);
+    valley.output("backup saved --data net/ledger").unwrap();
+    drop(retired);
+    (0..3).for_each(|index| valley.copy(&format!("notary{index}"), &format!("retired{index}")));
+    valley.appoint(&[4, 5, 6, 7]).unwrap();
+    let notaries = Vec::from_iter((0..8).map(|index| valley.notary(index)));
+    valley.wait_until_notaries_are(&ledger, &[4, 5, 6, 7]);
+    drop((ledger, notaries));
+    (0..3).for_each(|index| valley.copy("notary4", &format!("copy{index}")));
+
+    for name in ["retired", "copy"] {
+        let sides = format!("--side saved --side {name}0 --side {name}1 --side {name}2");
+        let refusal = valley.output(&format!("replace-ledger new {AS_AGENCY} {sides}")).unwrap_err();
+        assert!(refusal.contains("too few notaries") && refusal.contains(&valley.notary_host(5)), "{refusal}");
+    }
+}
+
+#[test]
 fn a_roster_names_the_earlier_ones_even_in_a_new_file_and_the_ledger_says_when_its_file_is_outdated() {
     let valley = Valley::forge();
     let _notaries = valley.four_notaries();

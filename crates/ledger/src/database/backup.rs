@@ -172,7 +172,7 @@ fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, 
     // The agency may have corrected an order since the backup. Its node gives the latest again.
     notes.retain(|note, _| !matches!(note, Note::Closing(..)));
     notes.insert(Note::Restored, 0);
-    if notes.contains_key(&Note::Notaries) {
+    if super::has_notaries(&notes) {
         return Ok(notes);
     }
     let known: Vec<Address> = gateways(&notes).collect();

@@ -14,6 +14,8 @@ pub enum Note {
     Restored,
     /// Notaries have taken over from the gateways as witnesses. The value is their roster's serial number.
     Notaries,
+    /// This ledger key has replaced another, and no roster with a lower serial number than the value serves it.
+    EarliestRoster,
     /// This key has linked to the ledger, so it may hold checkpoints. The value is its version in the [`GatewayList`].
     Gateway(Address),
     /// This send has been waiting for at least so many milliseconds.
@@ -39,6 +41,7 @@ impl Note {
         match self {
             Self::Restored => ("restored", String::new()),
             Self::Notaries => ("notaries", String::new()),
+            Self::EarliestRoster => ("earliest-roster", String::new()),
             Self::Gateway(address) => ("gateway", address.to_string()),
             Self::Waiting(id) => ("waiting", id.to_string()),
             Self::Forced(id) => ("forced", id.to_string()),
@@ -53,6 +56,7 @@ impl Note {
         let note = match kind {
             "restored" => Some(Self::Restored),
             "notaries" => Some(Self::Notaries),
+            "earliest-roster" => Some(Self::EarliestRoster),
             "gateway" => subject.parse().ok().map(Self::Gateway),
             "waiting" => subject.parse().ok().map(Self::Waiting),
             "forced" => subject.parse().ok().map(Self::Forced),
@@ -65,6 +69,11 @@ impl Note {
         };
         note.ok_or_else(|| DatabaseError::Corrupt(format!("the note `{kind} {subject}` cannot be read")))
     }
+}
+
+/// Whether notaries have stored each checkpoint that was released since these notes were written.
+pub fn has_notaries(notes: &Notes) -> bool {
+    notes.contains_key(&Note::Notaries) || notes.contains_key(&Note::EarliestRoster)
 }
 
 /// Every gateway among some notes, whether or not it has been given up.

@@ -1,12 +1,11 @@
 //! What the ledger and a notary say to each other. The ledger asks, and every answer has the notary's whole state.
 
-use std::cmp::Ordering;
 use std::ops::{Deref, Range};
 
 use kestrel_lattice::{Checkpoint, Domain, Hash, Network, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::Roster;
+use super::configuration::Configuration;
 use crate::entry::Proposal;
 use crate::{Entry, Tip};
 
@@ -66,22 +65,6 @@ pub(super) struct Progress {
     pub tip: Tip,
     /// That checkpoint's signature, which turns its proposal into an entry.
     pub tip_signature: Signature,
-}
-
-/// Whose votes count.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Configuration {
-    /// How many rosters have been in force, this one included.
-    pub epoch: u64,
-    pub roster: Roster,
-    /// Present in a *joint* configuration, in which the witnesses that the roster replaces must agree as well.
-    pub outgoing: Option<Outgoing>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Outgoing {
-    Gateways,
-    Notaries(Roster),
 }
 
 /// Ballots are ordered by their fields, in this order.
@@ -184,26 +167,5 @@ impl Progress {
     pub fn covers(&self, other: &Self) -> bool {
         let has_tip = self.tip.number > other.tip.number || self.tip == other.tip;
         has_tip && self.configuration >= other.configuration
-    }
-}
-
-/// Two rosters that were begun in one epoch have no order, so a notary stores only one, and at most one takes over.
-impl PartialOrd for Configuration {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        let stage = |configuration: &Self| (configuration.epoch, configuration.outgoing.is_none());
-        match stage(self).cmp(&stage(other)) {
-            Ordering::Equal if self != other => None,
-            order => Some(order),
-        }
-    }
-}
-
-impl Configuration {
-    /// Each roster of which a quorum is needed.
-    pub fn rosters(&self) -> Vec<&Roster> {
-        match &self.outgoing {
-            Some(Outgoing::Notaries(outgoing)) => vec![outgoing, &self.roster],
-            Some(Outgoing::Gateways) | None => vec![&self.roster],
-        }
     }
 }

@@ -12,6 +12,7 @@
 //! | Module | Is |
 //! |---|---|
 //! | `roster` | the agency's list of notaries |
+//! | `configuration` | which rosters' votes count |
 //! | `message` | what the ledger and a notary say to each other |
 //! | `acceptor` | a notary's logic |
 //! | `history`, `survey` | reading notaries, when the agency names a new ledger key |
@@ -19,6 +20,7 @@
 //! | `store`, `net` | the only IO: a notary's disk, and the links |
 
 mod acceptor;
+mod configuration;
 mod contact;
 mod history;
 mod message;
@@ -35,7 +37,7 @@ pub(crate) use proposer::LedgerView;
 pub use proposer::Proposer;
 pub use roster::{Member, Roster, RosterError, Rosters};
 pub use store::SqliteStore;
-pub use survey::{AnyNotary, Survey, SurveyError};
+pub use survey::{AnyNotary, NotaryFolder, Survey, SurveyError};
 
 /// Past entries cross a link in batches of about so many blocks, or half a megabyte. A vote may wait behind one batch.
 pub(crate) const BATCH_BLOCKS: usize = 2000;

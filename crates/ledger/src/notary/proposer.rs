@@ -9,8 +9,9 @@ use std::time::Duration;
 use kestrel_lattice::{Domain, Network, SecretKey};
 use kestrel_node::NotaryReport;
 
+use super::configuration::{Configuration, Outgoing};
 use super::contact::{AWAY_AFTER, Contact, Heard, Need, Sent};
-use super::message::{Accept, Ballot, Configuration, NotaryState, Outgoing, Prepare, Progress, Signed, Step};
+use super::message::{Accept, Ballot, NotaryState, Prepare, Progress, Signed, Step};
 use super::{Member, NotaryAnswer, NotaryRequest, Roster, Rosters};
 use crate::entry::Proposal;
 use crate::{Entry, Tip};
@@ -52,6 +53,8 @@ pub(crate) struct LedgerView {
     pub is_behind: bool,
     /// The serial number of the last roster that the database knows to have taken over.
     pub recorded_roster: Option<u64>,
+    /// That of the earliest roster that may serve this ledger key.
+    pub earliest_roster: Option<u64>,
     /// Whether it has heard its witnesses since it started.
     pub has_listened: bool,
 }
@@ -280,7 +283,7 @@ impl Proposer {
 
     /// Whether the gateways are witnesses too, because the first roster has yet to take over from them.
     pub(crate) fn is_replacing_gateways(&self) -> bool {
-        self.configuration().is_some_and(|configuration| configuration.outgoing == Some(Outgoing::Gateways))
+        self.configuration().is_some_and(Configuration::has_gateways)
     }
 
     /// The serial number of the roster that is in force alone.
@@ -291,7 +294,8 @@ impl Proposer {
 
     /// Whether a later roster than the operator's is in force, so that the operator's changes nothing.
     pub(crate) fn has_outdated_file(&self) -> bool {
-        self.established_roster().is_some_and(|serial| serial > self.appointed.serial())
+        let earliest = self.ledger.and_then(|ledger| ledger.earliest_roster);
+        self.established_roster().max(earliest) > Some(self.appointed.serial())
     }
 
     /// The notaries that are away or hold a later number than `tip`, unless enough others have answered.
@@ -442,7 +446,7 @@ impl Proposer {
 
     /// The earlier rosters, except those that the database knows to have been replaced.
     fn predecessors(&self) -> impl Iterator<Item = &Roster> {
-        let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster);
+        let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster.max(ledger.earliest_roster));
         self.earlier.iter().filter(move |roster| Some(roster.serial()) >= recorded)
     }
 
@@ -466,20 +470,16 @@ impl Proposer {
                 tip = known;
             }
         }
-        let configuration = match self.configuration() {
-            Some(known) if configuration > known => configuration,
-            Some(known) => known,
-            None => configuration,
-        };
+        let configuration = self.configuration().unwrap_or(configuration).join(configuration);
         let mut voids_attempt = true;
         if let Some(known) = &self.progress {
-            if known.tip == tip && known.configuration == *configuration {
+            if known.tip == tip && known.configuration == configuration {
                 return;
             }
             voids_attempt = known.tip != tip || known.configuration.epoch != configuration.epoch;
         }
         let tip_signature = self.key.sign(Domain::Checkpoint, &tip.hash);
-        let progress = Progress { configuration: configuration.clone(), tip, tip_signature };
+        let progress = Progress { configuration, tip, tip_signature };
         self.progress = Some(Signed::new(&self.network, &self.key, progress));
         if voids_attempt {
             self.attempt = Attempt::Idle;
@@ -502,12 +502,14 @@ impl Proposer {
         let Some(current) = self.configuration() else {
             // Notaries that know nothing prove that nothing was released only if no other roster can be in force.
             let is_named = |serial| self.possible_rosters().iter().any(|roster| roster.serial() == serial);
-            let is_first = ledger.recorded_roster.is_none_or(is_named) && self.unheard_predecessors().is_empty();
+            let is_first = ledger.recorded_roster.is_none_or(is_named)
+                && !self.has_outdated_file()
+                && self.unheard_predecessors().is_empty();
             let first = Configuration { epoch: 1, roster: self.appointed.clone(), outgoing: Some(Outgoing::Gateways) };
             return if is_first && can_take_over { Some(first) } else { None };
         };
-        if let Some(outgoing) = &current.outgoing {
-            let awaits_gateways = *outgoing == Outgoing::Gateways && !ledger.has_listened;
+        if current.outgoing.is_some() {
+            let awaits_gateways = current.has_gateways() && !ledger.has_listened;
             // The outgoing notaries have then chosen nothing after this tip, and will choose nothing by themselves.
             let is_handed_over =
                 self.has_quorum(|heard| heard.state.progress == self.progress && heard.state.vote().is_none());
@@ -517,7 +519,7 @@ impl Proposer {
         // A mistyped host must not replace a notary that works.
         let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
         let is_due = self.appointed.serial() > current.roster.serial() && newcomers.all(|member| is_present(&member));
-        // An earlier run may have begun another change, and two would split the notaries between them.
+        // An earlier run may have begun another change, and two together need all the notaries of both.
         let is_current = self.has_quorum(|_| true);
         if !is_due || !can_take_over || !is_current {
             return None;

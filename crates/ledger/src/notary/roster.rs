@@ -1,5 +1,6 @@
 //! The agency's signed list of notaries, and the file that carries it to the ledger.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -27,7 +28,7 @@ pub struct Member {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster(Signed<Appointment>);
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Appointment {
     serial: u64,
     members: BTreeSet<Member>,
@@ -110,6 +111,11 @@ impl Roster {
     /// How many of them must store each entry.
     pub fn quorum(&self) -> usize {
         self.witnesses().must_store
+    }
+
+    /// The earlier is the less. Two with one serial number go by their members, so that all ledgers agree.
+    pub(super) fn cmp_age(&self, other: &Self) -> Ordering {
+        self.0.statement.cmp(&other.0.statement)
     }
 
     pub(super) fn contains(&self, member: &Member) -> bool {

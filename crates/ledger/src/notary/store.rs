@@ -16,6 +16,9 @@ const FIRST_FORMAT: u32 = 4;
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;";
 const SCHEMA: &str = "CREATE TABLE record (id INTEGER PRIMARY KEY CHECK (id = 1), record BLOB NOT NULL) STRICT;
     CREATE TABLE entries (ledger BLOB, number INTEGER, entry BLOB NOT NULL, PRIMARY KEY (ledger, number)) STRICT;";
+/// A store of format 4 lacks this table.
+const OWNER_SCHEMA: &str =
+    "CREATE TABLE IF NOT EXISTS owner (id INTEGER PRIMARY KEY CHECK (id = 1), address BLOB NOT NULL) STRICT;";
 
 /// A notary's store in SQLite. It has the format number of the ledger's database, whose entries it holds.
 pub struct SqliteStore(Connection);
@@ -39,9 +42,22 @@ impl SqliteStore {
         } else if format < FORMAT {
             connection.pragma_update(None, "user_version", FORMAT)?;
         }
+        connection.execute_batch(OWNER_SCHEMA)?;
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
         sync_write_ahead_log(&connection)?;
         Ok(Self(connection))
+    }
+
+    /// Records which notary uses the store, so that its folder counts towards a quorum of that notary's rosters only.
+    pub(super) fn set_owner(&self, notary: Address) -> Result<(), DatabaseError> {
+        if self.owner()? != Some(notary) {
+            self.0.execute("REPLACE INTO owner VALUES (1, ?)", [notary.0])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn owner(&self) -> Result<Option<Address>, DatabaseError> {
+        Ok(self.0.query_row("SELECT address FROM owner", [], |row| row.get(0)).optional()?.map(Address))
     }
 
     /// What the notary in a folder knew of each earlier ledger key when it heard of the next.

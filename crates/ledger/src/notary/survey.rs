@@ -6,6 +6,7 @@ use std::path::Path;
 use kestrel_lattice::{Address, Network};
 use kestrel_wallet::Identity;
 
+use super::configuration::Configuration;
 use super::net::remote::RemoteStore;
 use super::{Member, Notary, NotaryError, NotaryStore, Roster, Rosters, SqliteStore};
 use crate::{DatabaseError, Entry};
@@ -17,9 +18,16 @@ pub type AnyNotary = Notary<Box<dyn NotaryStore + Send>>;
 pub struct Survey {
     running: BTreeMap<Member, AnyNotary>,
     silent: BTreeSet<Member>,
-    /// A folder does not say whose it is, so these cannot be added to the running ones to make a quorum.
-    stopped: Vec<AnyNotary>,
+    stopped: Vec<NotaryFolder>,
     named: Option<Rosters>,
+}
+
+/// A notary that is not running.
+pub struct NotaryFolder {
+    /// What it had stored.
+    pub notary: AnyNotary,
+    /// Unknown if only an earlier release has run in the folder. It then counts towards no quorum.
+    owner: Option<Address>,
 }
 
 /// Why a released checkpoint may be missing from a survey.
@@ -28,6 +36,9 @@ pub enum SurveyError {
     /// Neither a file nor a notary's folder says who the notaries are.
     #[error("the ledger's notaries must be asked how far it had got: name their roster with --notaries FILE")]
     NoRoster,
+    /// A ledger's database has recorded a later roster than any that is known.
+    #[error("a side has had later notaries than these: name the agency's last roster with --notaries FILE")]
+    OldRoster,
     /// Too few have answered. It has the hosts of the others.
     #[error(
         "too few notaries answer to say how far the ledger had got. Start these, or stop all and give each folder \
@@ -36,13 +47,16 @@ pub enum SurveyError {
     NoQuorum(String),
 }
 
-impl AnyNotary {
-    /// Reads a stopped notary.
-    pub fn in_folder(network: &Network, folder: &Path) -> Result<Self, NotaryError> {
-        Self::read(network, SqliteStore::open(folder)?)
+impl NotaryFolder {
+    /// Reads it.
+    pub fn open(network: &Network, folder: &Path) -> Result<Self, NotaryError> {
+        let store = SqliteStore::open(folder)?;
+        Ok(Self { owner: store.owner()?, notary: AnyNotary::read(network, store)? })
     }
+}
 
-    /// The same, as it was under each earlier ledger key.
+impl AnyNotary {
+    /// A stopped notary, as it was under each earlier ledger key.
     pub fn under_replaced_keys(network: &Network, folder: &Path) -> Result<Vec<Self>, NotaryError> {
         SqliteStore::of_replaced_keys(folder)?.into_iter().map(|store| Self::read(network, store)).collect()
     }
@@ -65,13 +79,12 @@ impl AnyNotary {
 
 impl Survey {
     /// Asks the notaries that are `named`, and any that have replaced them. `identity` is the agency's or the ledger's.
-    pub fn take(network: &Network, identity: &Identity, named: Option<Rosters>, stopped: Vec<AnyNotary>) -> Self {
+    pub fn take(network: &Network, identity: &Identity, named: Option<Rosters>, stopped: Vec<NotaryFolder>) -> Self {
         let latest = named.iter().flat_map(|named| named.latest.members()).cloned().collect();
         let mut survey = Self { running: BTreeMap::new(), silent: BTreeSet::new(), stopped, named };
         survey.ask(network, identity, latest);
         loop {
-            let mut unasked: BTreeSet<Member> =
-                survey.rosters().into_iter().flat_map(Roster::members).cloned().collect();
+            let mut unasked = BTreeSet::from_iter(survey.possible_rosters().iter().flat_map(Roster::members).cloned());
             unasked.retain(|member| !survey.running.contains_key(member) && !survey.silent.contains(member));
             if unasked.is_empty() {
                 return survey;
@@ -81,27 +94,38 @@ impl Survey {
     }
 
     /// Succeeds if each released checkpoint is in the history of one of [`Survey::notaries`], or is [`Survey::vote`].
-    pub fn require_quorum(&self) -> Result<(), SurveyError> {
-        let rosters = self.rosters();
-        if rosters.is_empty() {
-            return Err(SurveyError::NoRoster);
+    ///
+    /// The caller says whether it `knows_later_key` than [`Survey::network`], and which is the latest roster that any
+    /// ledger's database has `recorded`.
+    pub fn require_quorum(&self, knows_later_key: bool, recorded: Option<u64>) -> Result<(), SurveyError> {
+        // A roster takes over only with a quorum of the one before it, unless it begins with a new ledger key.
+        let first_named = self.named.iter().flat_map(Rosters::all).next().map(Roster::serial);
+        let rosters = match self.running_roster() {
+            Some(roster) if !knows_later_key && recorded.max(first_named) <= Some(roster.serial()) => vec![roster],
+            _ => self.possible_rosters(),
+        };
+        if recorded > Some(rosters.last().ok_or(SurveyError::NoRoster)?.serial()) {
+            return Err(SurveyError::OldRoster);
         }
         // A vote that only one reports may yet have been chosen, if another has forgotten it and the rest are absent.
         let highest_vote = self.furthest().filter_map(|notary| notary.state().vote()).max().map(|ballot| ballot.hash);
         let needs_all = highest_vote != self.vote().zip(self.network()).map(|(entry, network)| entry.tip(network).hash);
-        let is_heard = |roster: &&Roster| {
+        let is_heard = |roster: &Roster| {
             let needed = if needs_all { roster.members().count() } else { roster.quorum() };
-            self.running_members(roster).max(self.stopped.len()) >= needed
+            self.running_members(roster).max(self.stopped_members(roster)) >= needed
         };
-        if rosters.iter().all(is_heard) {
+        let unheard = BTreeSet::from_iter(rosters.iter().filter(|it| !is_heard(it)).flat_map(Roster::members).cloned());
+        if unheard.is_empty() {
             return Ok(());
         }
-        Err(SurveyError::NoQuorum(Vec::from_iter(self.silent.iter().map(|member| member.host.as_str())).join(", ")))
+        let hosts = Vec::from_iter(unheard.intersection(&self.silent).map(|member| member.host.as_str()));
+        Err(SurveyError::NoQuorum(hosts.join(", ")))
     }
 
     /// All that could be read, those that are furthest first.
     pub fn notaries(&mut self) -> Vec<&mut AnyNotary> {
-        let mut notaries = Vec::from_iter(self.stopped.iter_mut().chain(self.running.values_mut()));
+        let mut notaries =
+            Vec::from_iter(self.stopped.iter_mut().map(|it| &mut it.notary).chain(self.running.values_mut()));
         notaries.sort_by_key(|notary| std::cmp::Reverse((notary.key_serial(), notary.tip().number)));
         notaries
     }
@@ -119,10 +143,9 @@ impl Survey {
         self.furthest().next().map(Notary::network)
     }
 
-    /// The serial number of the roster that is in force, if a quorum of it runs.
-    pub fn running_roster(&self) -> Option<u64> {
-        let [roster] = self.rosters()[..] else { return None };
-        if self.running_members(roster) >= roster.quorum() { Some(roster.serial()) } else { None }
+    /// The serial number of the roster with which a new ledger key can begin, unless the agency appoints a later one.
+    pub fn present_roster(&self) -> Option<u64> {
+        self.running_roster().or_else(|| self.possible_rosters().pop()).as_ref().map(Roster::serial)
     }
 
     fn ask(&mut self, network: &Network, identity: &Identity, members: BTreeSet<Member>) {
@@ -138,7 +161,7 @@ impl Survey {
     }
 
     fn all(&self) -> impl Iterator<Item = &AnyNotary> {
-        self.stopped.iter().chain(self.running.values())
+        self.stopped.iter().map(|folder| &folder.notary).chain(self.running.values())
     }
 
     fn furthest(&self) -> impl Iterator<Item = &AnyNotary> {
@@ -147,13 +170,31 @@ impl Survey {
         self.all().filter(move |notary| Some(position(notary)) == furthest)
     }
 
-    /// The rosters that are in force, or if no notary knows which, all that may be.
-    fn rosters(&self) -> Vec<&Roster> {
-        let known = self.all().filter_map(|it| Some((it.key_serial(), &it.state().progress.as_ref()?.configuration)));
-        match known.max_by_key(|(key, configuration)| (*key, configuration.epoch, configuration.outgoing.is_none())) {
-            Some((_, configuration)) => configuration.rosters(),
-            None => self.named.iter().flat_map(Rosters::all).collect(),
-        }
+    /// The latest that any of them has stored, under the latest ledger key.
+    fn configuration(&self) -> Option<Configuration> {
+        let known = || self.all().filter_map(|it| Some((it.key_serial(), it.state().progress.as_ref()?)));
+        let latest_key = known().map(|(key, _)| key).max()?;
+        let configurations = known().filter(|(key, _)| *key == latest_key).map(|(_, it)| it.configuration.clone());
+        configurations.reduce(|joined, next| joined.join(&next))
+    }
+
+    /// The roster of which a running quorum says that it is in force alone. A folder may be an old copy, and cannot say that.
+    fn running_roster(&self) -> Option<Roster> {
+        let configuration = self.configuration()?;
+        let [roster] = configuration.rosters()[..] else { return None };
+        if self.running_members(roster) >= roster.quorum() { Some(roster.clone()) } else { None }
+    }
+
+    /// The rosters that the notaries take to be in force, and all that the agency has appointed since, oldest first.
+    fn possible_rosters(&self) -> Vec<Roster> {
+        let mut rosters = Vec::from_iter(self.configuration().iter().flat_map(Configuration::rosters).cloned());
+        let known = rosters.last().map(Roster::serial);
+        rosters.extend(self.named.iter().flat_map(Rosters::all).filter(|named| Some(named.serial()) > known).cloned());
+        rosters
+    }
+
+    fn stopped_members(&self, roster: &Roster) -> usize {
+        roster.members().filter(|member| self.stopped.iter().any(|folder| folder.owner == Some(member.address))).count()
     }
 
     fn running_members(&self, roster: &Roster) -> usize {

@@ -17,13 +17,14 @@ impl Sides {
         let file = notaries::roster_file(args.notaries.clone(), &args.network).or(agencys_copy);
         let named = file.map(|file| notaries::read(&file, network)).transpose()?.map(|file| file.rosters);
         let mut survey = Survey::take(network, agency, named, std::mem::take(&mut self.notaries));
-        if let Some(serial) = survey.running_roster() {
-            self.notes.insert(Note::Notaries, Some(serial));
+        if let Some(serial) = survey.present_roster() {
+            self.notes.insert(Note::EarliestRoster, Some(serial));
         }
         if args.ignore_notaries {
             return Ok(());
         }
-        survey.require_quorum().map_err(|error| {
+        let knows_later_key = survey.network().is_some_and(|theirs| has_later_key(&self.lattices, theirs));
+        survey.require_quorum(knows_later_key, self.recorded_roster).map_err(|error| {
             anyhow!("{error}. If they are gone for good, --ignore-notaries goes on, and may undo final payments")
         })?;
 

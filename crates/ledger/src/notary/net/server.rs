@@ -34,6 +34,7 @@ pub fn serve_notary(notary: Notary<SqliteStore>, key: SecretKey, listen: SocketA
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let address = key.public().address();
+        notary.store().set_owner(address).map_err(NotaryError::from)?;
         let (links, mut events) = Links::start(listen, NotaryGate { network: notary.network().clone(), key })?;
         tracing::info!(%address, checkpoint = notary.tip().number, "the notary has started");
         let (mut notary, mut callers) = (notary, Callers::default());
