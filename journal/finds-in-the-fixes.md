@@ -1,14 +1,14 @@
 # What independent tests found in the fixes
 
 Three tests read the fixes and attacked them on real processes. The first one's finds are fixed, and are in the entries of the till, the register and the closing orders.
-These are the other two. Causes were read in the code. The open ones are expected failures in `regressions/late_tags.py` and `after_recovery.py`.
+These are the other two. Causes were read in the code. The open ones are expected failures in `regressions/after_recovery.py`.
 
 | Seen | Cause | State |
 |---|---|---|
 | No earlier notary started after the upgrade. | Its store demanded the latest format. | Fixed |
 | A guard of format 9 was taken for an empty one. | The new decoder needed a whole sector. | Fixed: `a_guard_of_format_9_stops_an_old_disk` |
 | A restart ended the wait for finality. | The wait was only in memory. | Fixed by [durable doubts](durable-doubts.md) |
-| A truthful "Yes" and late tags paid 90.00 for 60.00, and `kestrel debts` offered both repayments. | The answer repays the loser that was retried. The tags then show that the other is unpaid. | Open |
+| A truthful "Yes" and late tags paid 90.00 for 60.00, and `kestrel debts` offered both repayments. | The answer repays the loser that was retried. The tags then show that the other is unpaid. | [Fixed](spare-payments.md) |
 | The second half of a sale discharged the first. | `has_room_for_one` took an unknown amount for no room. | Fixed: the owner is asked |
 | Retired notaries' folders passed for a quorum. | Any roster that was ever recorded counts. | Open |
 | After lost books, one file paid a duplicate. | The check for lost records ignores paid accounts that are in the file. | Open |

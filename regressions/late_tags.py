@@ -86,6 +86,19 @@ def kestrel_debts_offers_two_repayments_for_one_purchase(binary: Path, trigger: 
         return has_two_purchases(stall, payer, mesh.short(listing))
 
 
+@case
+def answer_to_an_outdated_count_pays_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """She says that she made more than one purchase. With the trigger she says so for the other loser too."""
+    with running(binary, "s-G x-s x-G") as mesh:
+        stall, payer = mesh["s x"]
+        lose_two_and_retry_one(mesh, stall, payer)
+        first, second = (debt["id"] for debt in payer.call("debts"))
+        mesh.run("repay", first, "--more-than", "1", "--data", payer.data)
+        status = payer.ask(f"debts/{second}/pay?paid_alike=1", {})[0] if trigger else None
+        mesh.heal()
+        return has_two_purchases(stall, payer, f"the second answer gets {status}")
+
+
 def pay_in_halves(binary: Path, trigger: bool, names: str) -> tuple[bool, str]:
     s, x = names.split()
     with running(binary, f"{s}-G {x}-{s} {x}-G") as mesh:

@@ -1,11 +1,12 @@
 //! A rejected send is a debt, and its payer's wallet pays it exactly once. Each test runs on light wallets and on full nodes.
 
-use kestrel_device::Message;
+use kestrel_device::{Message, TagMessage};
 use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
 use kestrel_lattice::{BlockId, Keyring, Verdict};
 use kestrel_light::{Message as Light, Report};
 use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER, WalletLog};
 use kestrel_wallet::note::{Note, RequestName, Sale};
+use kestrel_wallet::order_tag::ShortHash;
 use kestrel_wallet::page::{Limit, Row};
 use kestrel_wallet::{LogEntry, Order, Refusal};
 
@@ -312,6 +313,77 @@ fn with_no_tag_a_loser_is_owed_until_its_payer_says_whether_it_was_retried() {
         assert_eq!(tap(&mut mesh, PAYER, &lost), Err(Refusal::NothingOwed));
         mesh.wait(30);
         assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER)), (BALANCE + 2 * PRICE, 0), "{kinds}");
+    }
+}
+
+/// Three purchases at one price lose, and those in the mask `retried` are ordered again. No tag comes back.
+/// Returns the losers, and then the retries.
+fn lose_three_and_retry(mesh: &mut Mesh, retried: usize) -> Vec<BlockId> {
+    mesh.join(PAYER, STALL);
+    mesh.wait(10);
+    let sales = [b"rice", b"salt", b"soap"].map(|key| (mesh.order(STALL, 100), RequestName::of_key(key)));
+    let pay = |mesh: &mut Mesh, (order, request): (Order, RequestName), later| {
+        mesh.read_voucher(PAYER, order.to);
+        mesh[PAYER].pay_request(&Order { minute: order.minute + later, ..order }, None, Some(request)).unwrap()
+    };
+    let mut sends = Vec::from(sales.map(|sale| pay(mesh, sale, 0)));
+    mesh.within(60, |mesh| mesh.is_claimed(STALL, &sends[2]));
+    restore_in_town(mesh, MemoryDisk::default());
+    sends.extend((0..3).filter(|index| retried >> index & 1 == 1).map(|index| pay(mesh, sales[index], 1)));
+    mesh.wait(10);
+    give_tags_back(mesh, &[]);
+    hamlet_comes_to_town(mesh);
+    sends
+}
+
+/// From now on only the tags of these sends come back, and the payer asks again.
+fn give_tags_back(mesh: &mut Mesh, sends: &[BlockId]) {
+    let sends = Vec::from_iter(sends.iter().map(|send| ShortHash::from(send.hash)));
+    mesh.meddle(move |_, _, mut message| {
+        if let Message::Tags(TagMessage::Found(_, tags)) = &mut message {
+            tags.retain(|tag| sends.contains(&tag.send));
+        }
+        vec![message]
+    });
+    mesh.cut(GATEWAY, PAYER);
+    mesh.join(GATEWAY, PAYER);
+    mesh.wait(30);
+}
+
+/// The tags come one by one, from either end, and the owner gives true answers to some of the listed questions meanwhile.
+#[test]
+fn true_answers_and_late_tags_pay_each_purchase_once_in_any_order() {
+    for case in 0..7 * 3 * 3 * 2 {
+        let (retried, early_tags, answers, is_reversed) = (case % 7 + 1, case / 7 % 3, case / 21 % 3 + 1, case >= 63);
+        let mut mesh = Mesh::new(KINDS[case % 2]);
+        let mut sends = lose_three_and_retry(&mut mesh, retried);
+        if is_reversed {
+            sends.reverse();
+        }
+        give_tags_back(&mut mesh, &sends[..early_tags]);
+        let owner = mesh[PAYER].owner().unwrap();
+        let listing = Vec::from_iter(owner.debts().map(|debt| (debt.send, owner.paid_alike(&debt.send))));
+        for (send, paid_alike) in listing.into_iter().take(answers) {
+            // An earlier answer may have settled this one too.
+            _ = if paid_alike < 3 { tap(&mut mesh, PAYER, &send).map(drop) } else { mesh[PAYER].decline_debt(&send) };
+        }
+        for tags in early_tags + 1..=sends.len() {
+            give_tags_back(&mut mesh, &sends[..tags]);
+        }
+        let end = (settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh));
+        assert_eq!(end, (BALANCE + 300, 0, 0), "case {case}");
+    }
+}
+
+#[test]
+fn a_yes_that_the_tags_have_overtaken_pays_nothing() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let sends = lose_three_and_retry(&mut mesh, 1);
+        assert_eq!(questions(&mesh), 3);
+        give_tags_back(&mut mesh, &sends);
+        assert_eq!(tap(&mut mesh, PAYER, &sends[0]), Err(Refusal::NothingOwed), "{kinds}");
+        assert_eq!(settled(&mesh)[1], BALANCE + 300, "{kinds}");
     }
 }
 

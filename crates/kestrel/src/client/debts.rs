@@ -18,6 +18,9 @@ pub struct Repay {
     /// Pay nothing, and stop asking: it was no second purchase, or you did not make it
     #[arg(long)]
     decline: bool,
+    /// You made more purchases at that price than this. Pay only if no more have been paid
+    #[arg(long, value_name = "COUNT")]
+    more_than: Option<usize>,
     /// Do not ask first. Only a terminal is ever asked
     #[arg(long, short)]
     yes: bool,
@@ -29,7 +32,7 @@ pub fn show(node: &Target) -> Result<()> {
     node.show(|api| api.get("debts"), listing)
 }
 
-pub fn repay(Repay { id, decline, yes, node }: &Repay) -> Result<()> {
+pub fn repay(Repay { id, decline, more_than, yes, node }: &Repay) -> Result<()> {
     let post = |api: &Api, action: &str| {
         let send = || api.send(api.request(Method::POST, &format!("debts/{id}/{action}")));
         api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send)
@@ -40,7 +43,8 @@ pub fn repay(Repay { id, decline, yes, node }: &Repay) -> Result<()> {
     if !yes && std::io::stdin().is_terminal() {
         ensure!(agrees("Pay all that is missing of that payment?")?, "nothing was paid");
     }
-    node.report_signed(&node.ask(|api| post(api, "pay"))?, words::paid);
+    let action = more_than.map_or("pay".into(), |count| format!("pay?paid_alike={count}"));
+    node.report_signed(&node.ask(|api| post(api, &action))?, words::paid);
     Ok(())
 }
 
@@ -66,7 +70,7 @@ fn listing(debts: &Value) -> String {
             ));
         }
         let question = format!(
-            "is owed only if you made more purchases at that price than the {} that went through. If not, add --decline",
+            "is owed only if you made more purchases at that price than the {} that went through or come first. If not, add --decline",
             debt["paid_alike"]
         );
         let choice = match text(&debt["kind"]) {
@@ -76,7 +80,8 @@ fn listing(debts: &Value) -> String {
             "short" => "is passed on when you are repaid. To pay it now",
             _ => "is owed by your old account. To pay it",
         };
-        lines.push(format!("{:>12} to {to}  {choice}: kestrel repay {id}", amount(&debt["optional"])));
+        let count = if debt["kind"] == "lost" { format!(" --more-than {}", debt["paid_alike"]) } else { String::new() };
+        lines.push(format!("{:>12} to {to}  {choice}: kestrel repay {id}{count}", amount(&debt["optional"])));
     }
     if lines.is_empty() { "nothing is owed".into() } else { lines.join("\n") }
 }

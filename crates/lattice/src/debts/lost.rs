@@ -41,6 +41,15 @@ pub struct Rival {
     pub is_taken: bool,
 }
 
+/// The lost sends with one payee and amount that winners name.
+#[derive(Debug, Default)]
+pub struct Settled {
+    /// Those that are repaid, each with the sequence number of its first repayment, and in that order.
+    pub repaid: Vec<(BlockId, u32)>,
+    /// Those that are discharged.
+    pub discharged: Vec<BlockId>,
+}
+
 /// The orders that an account's winners pay, and the lost sends that were for each.
 #[derive(Debug, Clone, Default)]
 pub struct PaidOrders {
@@ -70,14 +79,14 @@ struct Order {
     send: BlockId,
     /// See [`Rival::paid_from`].
     paid_from: u32,
-    /// The start and the end of the [`Loser::subtree`] of each loser that was for it.
-    subtrees: BTreeMap<usize, usize>,
+    /// By the start of its [`Loser::subtree`], the end of that and the id of each loser that was for it.
+    subtrees: BTreeMap<usize, (usize, BlockId)>,
 }
 
 impl Order {
     fn as_rival_of(&self, loser: &Loser) -> Rival {
         let last_before_end = self.subtrees.range(..loser.subtree.end).next_back();
-        let is_taken = last_before_end.is_some_and(|(_, end)| *end > loser.subtree.start);
+        let is_taken = last_before_end.is_some_and(|(_, (end, _))| *end > loser.subtree.start);
         Rival { send: self.send, paid_from: self.paid_from, is_taken }
     }
 }
@@ -129,6 +138,27 @@ impl PaidOrders {
         })
     }
 
+    /// The losers with the payee and amount of this one that are repaid or discharged.
+    pub fn settled_like(&self, send: &BlockId) -> Settled {
+        let mut settled = Settled::default();
+        for order in self.losers.get(send).and_then(|loser| self.orders.get(&loser.terms)).into_iter().flatten() {
+            for &(_, loser) in order.subtrees.values() {
+                if loser == order.send {
+                    settled.repaid.push((loser, order.paid_from));
+                } else {
+                    settled.discharged.push(loser);
+                }
+            }
+        }
+        settled
+    }
+
+    /// Whether two losers are on one branch, and so were for different orders.
+    pub fn share_branch(&self, one: &BlockId, other: &BlockId) -> bool {
+        let (Some(one), Some(other)) = (self.losers.get(one), self.losers.get(other)) else { return false };
+        one.subtree.start < other.subtree.end && other.subtree.start < one.subtree.end
+    }
+
     /// Takes in a discharge, unless it cannot be true. A repayment of the loser overrides it.
     pub fn discharge(&mut self, Discharge { loser: send, retry }: Discharge) {
         let Some(loser) = self.losers.get(&send) else { return };
@@ -162,7 +192,7 @@ impl PaidOrders {
         orders.push(Order { send, paid_from, subtrees: BTreeMap::new() });
         let index = orders.len() - 1;
         if let Some(loser) = self.losers.get_mut(&send) {
-            loser.assign(orders, index);
+            loser.assign(send, orders, index);
         }
     }
 
@@ -171,15 +201,15 @@ impl PaidOrders {
         let Some(orders) = self.orders.get_mut(&loser.terms) else { return };
         let rival = orders[index].as_rival_of(loser);
         if loser.order.is_none() && rival.paid_from >= loser.fork && !rival.is_taken {
-            loser.assign(orders, index);
+            loser.assign(*send, orders, index);
         }
     }
 }
 
 impl Loser {
-    fn assign(&mut self, orders: &mut [Order], index: usize) {
+    fn assign(&mut self, id: BlockId, orders: &mut [Order], index: usize) {
         self.order = Some(index);
-        orders[index].subtrees.insert(self.subtree.start, self.subtree.end);
+        orders[index].subtrees.insert(self.subtree.start, (self.subtree.end, id));
     }
 }
 

@@ -1,7 +1,10 @@
 //! What the owner owes for rejected payments. The wallet pays what is due unasked, and the rest only through these calls.
 
+use kestrel_device::Device;
 use kestrel_lattice::debts::{Liability, LiabilityKind};
 use kestrel_lattice::{Address, BlockId};
+use kestrel_store::Folder;
+use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -30,7 +33,8 @@ pub struct Debt {
     /// declines it. An `inherited-lost` one is owed only if the owner made it, and not a thief.
     pub optional: u64,
     /// For a `lost` one, how many payments of its amount have gone through to that payee since the account forked,
-    /// repayments included. She should pay it only if she has made more such purchases than that.
+    /// with repayments, and with the debts at that price that are due or listed before it. She should pay it only if she has
+    /// made more such purchases than that.
     pub paid_alike: usize,
 }
 
@@ -53,9 +57,19 @@ impl Phone {
 
     /// Pays all of one debt now, from final money, and returns the repayment. A second call finds nothing owed.
     pub async fn repay(&self, rejected: BlockId) -> Result<Payment, Error> {
+        self.repay_beyond(rejected, None).await
+    }
+
+    /// The same for an owner who has said that she made more purchases than this [`Debt::paid_alike`]. If that has grown since
+    /// she was asked, nothing is paid.
+    pub async fn repay_beyond(&self, rejected: BlockId, paid_alike: Option<usize>) -> Result<Payment, Error> {
+        let repay = move |device: &mut Device<Folder>| match (paid_alike, device.owner()) {
+            (Some(shown), Some(owner)) if owner.paid_alike(&rejected) > shown => Err(Refusal::NothingOwed),
+            _ => device.repay(&rejected),
+        };
         let saved = self.handle.saved();
         let mut permit = self.pin.permit(LockedOrder::new("repay", &rejected))?;
-        let id = permit.use_for(self.reviewed(move |device| device.repay(&rejected))).await??;
+        let id = permit.use_for(self.reviewed(repay)).await??;
         await_witness(saved, id).await;
         self.describe_signed(id).await
     }

@@ -10,6 +10,7 @@ mod repaying;
 mod retries;
 mod sales;
 mod signing;
+mod tally;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -65,8 +65,10 @@ impl Owner {
     }
 
     /// How many orders with a lost send's payee and amount she has paid or repaid since its fork, as of the last review.
+    /// The debts at that price that come first count too, so that each question has its own answer.
     pub fn paid_alike(&self, send: &BlockId) -> usize {
-        self.debts.liabilities.orders.rivals(send).count()
+        let ahead = self.retries.review.ahead.get(send).copied().unwrap_or(0);
+        self.debts.liabilities.orders.rivals(send).count() + ahead
     }
 
     /// Her latest short send at an order's price that is still owed. It will be made good, so the order may pay twice.

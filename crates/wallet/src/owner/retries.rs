@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::lost::{PaidOrders, Rival};
+use kestrel_lattice::debts::lost::{PaidOrders, Rival, Settled};
 use kestrel_lattice::debts::{Liability, LiabilityKind};
 use kestrel_lattice::{Block, BlockId, Body, Discharge};
 
 use super::Owner;
+use super::tally::{self, Evidence, Finding, Likeness};
 use crate::claims::is_claimable;
 use crate::note::{RequestName, Sale};
 use crate::order_tag::{OrderIdentity, OrderTag};
@@ -36,21 +37,20 @@ pub(super) struct Review {
     unsigned: Vec<Discharge>,
     /// The losers that she need not be asked about, since they were retried.
     pub retried: BTreeSet<BlockId>,
+    /// For each loser that she is asked about, how many others at its price are due, or are asked about first.
+    pub ahead: BTreeMap<BlockId, usize>,
     /// The sends whose tags could answer an open question.
     untagged: BTreeSet<BlockId>,
     /// Every send that was compared.
     compared: BTreeMap<BlockId, OrderIdentity>,
 }
 
-/// How the orders of two sends compare, the likeliest retry first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Likeness {
-    Same,
-    Unknown,
-    /// Her client made two orders. She may still say that they were for one purchase.
-    OtherKey,
-    /// The payee asked for two payments.
-    OtherRequest,
+/// What the owner knows of her orders with the payee and amount of one debt.
+struct KnownOrders<'a> {
+    owner: &'a Owner,
+    debt: Liability,
+    /// See [`Review::compared`].
+    compared: &'a mut BTreeMap<BlockId, OrderIdentity>,
 }
 
 impl Owner {
@@ -132,91 +132,96 @@ impl Owner {
         self.debts.invalidate();
     }
 
-    /// Leaves a lost send due only if it is known not to have been retried.
+    /// Leaves a lost send due only if it is known that nothing has paid its order.
     pub(super) fn review_retries(&self, Liabilities { list, orders, .. }: &mut Liabilities) -> Review {
-        let mut review = Review::default();
+        let (mut review, mut by_price) = (Review::default(), BTreeMap::<_, Vec<_>>::new());
         for debt in list.iter_mut().filter(|debt| debt.kind == LiabilityKind::Lost && debt.signed == 0) {
-            let cents = debt.due + debt.optional;
-            (debt.due, debt.optional) = if self.is_unpaid(debt, orders, &mut review) { (cents, 0) } else { (0, cents) };
+            by_price.entry((debt.to, debt.face)).or_default().push(debt);
+        }
+        for debts in by_price.into_values() {
+            self.review_price(debts, orders, &mut review);
         }
         review
     }
 
-    fn is_unpaid(&self, debt: &Liability, orders: &mut PaidOrders, review: &mut Review) -> bool {
-        // Only another request overrides a discharge. She may have paid that price any number of times since.
-        let is_settled = orders.discharged_for(&debt.send).is_some_and(|retry| !self.predates_tags(&retry));
-        if is_settled && self.compared_order(&debt.send, review).request.is_none() {
-            review.retried.insert(debt.send);
-            return false;
+    fn review_price(&self, debts: Vec<&mut Liability>, orders: &mut PaidOrders, review: &mut Review) {
+        let losers = Vec::from_iter(debts.iter().map(|debt| debt.send));
+        let mut known = KnownOrders { owner: self, debt: *debts[0], compared: &mut review.compared };
+        let findings = tally::judge(&losers, orders, &mut known);
+        if findings.losers.contains(&Finding::Doubtful) {
+            let Settled { repaid, discharged } = orders.settled_like(&losers[0]);
+            let lost = repaid.iter().map(|(send, _)| send).chain(&discharged).chain(&losers);
+            let sends = lost.flat_map(|loser| orders.rivals(loser).map(|rival| rival.send).chain([*loser]));
+            review.untagged.extend(sends.filter(|send| known.order_of(send).key.is_none()));
         }
-        let rivals = Vec::from_iter(orders.rivals(&debt.send).map(|it| (self.compare(debt, &it.send, review), it)));
-        let Some(closest) = rivals.iter().map(|(likeness, _)| *likeness).min() else { return true };
-        if closest == Likeness::OtherRequest {
-            return true;
-        }
-        // She cannot say which of several like payments was the retry, so the right one may be taken by another loser.
-        let is_retried = closest == Likeness::Same || self.debts.declined.contains(&debt.send);
-        let retry = match orders.discharged_for(&debt.send) {
-            Some(retry) => retry,
-            None => {
-                let free = rivals.iter().filter(|(_, rival)| !rival.is_taken);
-                let Some(&(likeness, retry)) = free.min_by_key(|(likeness, _)| *likeness) else { return true };
-                if !is_retried && likeness != Likeness::Unknown {
-                    return true;
-                }
-                if !is_retried && !self.predates_tags(&retry) {
-                    let unknown = rivals.iter().filter(|(likeness, _)| *likeness == Likeness::Unknown);
-                    let sends = unknown.map(|(_, rival)| rival.send).chain([debt.send]);
-                    review.untagged.extend(sends.filter(|send| review.compared[send].key.is_none()));
-                    return false;
-                }
-                let discharge = Discharge { loser: debt.send, retry: retry.paid_from };
-                orders.discharge(discharge);
-                review.unsigned.push(discharge);
-                retry
+        let mut ahead = findings.losers.iter().filter(|finding| **finding == Finding::Unpaid).count();
+        for (debt, finding) in debts.into_iter().zip(findings.losers) {
+            let cents = debt.due + debt.optional;
+            if finding == Finding::Unpaid {
+                (debt.due, debt.optional) = (cents, 0);
+                continue;
             }
-        };
-        if is_retried || !self.predates_tags(&retry) {
-            review.retried.insert(debt.send);
+            if let Finding::ToDischarge(discharge) = finding {
+                review.unsigned.push(discharge);
+            }
+            // A "Yes" to a question that the tags have answered meanwhile must not pay.
+            let is_proved = finding != Finding::Doubtful && findings.are_discharges_proved;
+            (debt.due, debt.optional) = (0, if is_proved { 0 } else { cents });
+            let is_answered = orders.discharged_for(&debt.send).is_some_and(|retry| !known.predates_tags(&retry));
+            if is_proved || is_answered || known.is_declined(&debt.send) {
+                review.retried.insert(debt.send);
+            } else {
+                review.ahead.insert(debt.send, ahead);
+                ahead += 1;
+            }
         }
-        false
-    }
-
-    /// Whether an earlier version signed the winner. That took it for a retry and asked the owner, and the upgrade changes neither.
-    fn predates_tags(&self, rival: &Rival) -> bool {
-        rival.paid_from < self.first_tagged()
     }
 
     pub(super) fn first_tagged(&self) -> u32 {
         self.retries.tagged_from.unwrap_or(self.last_logged.map_or(0, |last| last.seq + 1))
     }
+}
 
-    fn compare(&self, debt: &Liability, rival: &BlockId, review: &mut Review) -> Likeness {
-        let [one, other] = [&debt.send, rival].map(|send| self.compared_order(send, review));
-        let is_same_key = one.key.zip(other.key).map(|(one, other)| one == other);
-        let is_same_request = one.request.zip(other.request).map(|(one, other)| one == other);
+impl KnownOrders<'_> {
+    /// Whether her wallet log shows that the request which both sends answer cannot have been paid in two such parts.
+    fn has_room_for_one(&self, one: &BlockId, other: &BlockId) -> bool {
+        let Some(request) = self.owner.request_of(other).or(self.owner.request_of(one)) else { return false };
+        let asked = self.owner.sales.asked.get(&Sale { payee: self.debt.to, request });
+        asked.is_some_and(|asked| asked.cents() / 2 < self.debt.face.cents())
+    }
+
+    fn order_of(&mut self, send: &BlockId) -> OrderIdentity {
+        let owner = self.owner;
+        *self.compared.entry(*send).or_insert_with(|| {
+            let logged = OrderIdentity::new(&owner.key, owner.orders.key_of(send), owner.request_of(send));
+            logged.or(owner.retries.learnt.get(send).copied().unwrap_or_default())
+        })
+    }
+}
+
+impl Evidence for KnownOrders<'_> {
+    fn compare(&mut self, one: &BlockId, other: &BlockId) -> Likeness {
+        let (first, second) = (self.order_of(one), self.order_of(other));
+        let is_same_key = first.key.zip(second.key).map(|(first, second)| first == second);
+        let is_same_request = first.request.zip(second.request).map(|(first, second)| first == second);
         match (is_same_key, is_same_request) {
             (_, Some(false)) => Likeness::OtherRequest,
             (Some(true), _) => Likeness::Same,
-            (_, Some(true)) if self.has_room_for_one(debt, rival) => Likeness::Same,
+            (_, Some(true)) if self.has_room_for_one(one, other) => Likeness::Same,
             (Some(false), None) => Likeness::OtherKey,
             (_, Some(true)) | (None, None) => Likeness::Unknown,
         }
     }
 
-    /// Whether her wallet log shows that the request which both sends answer cannot have been paid in two such parts.
-    fn has_room_for_one(&self, debt: &Liability, rival: &BlockId) -> bool {
-        let Some(request) = self.request_of(rival).or(self.request_of(&debt.send)) else { return false };
-        let asked = self.sales.asked.get(&Sale { payee: debt.to, request });
-        asked.is_some_and(|asked| asked.cents() / 2 < debt.face.cents())
+    fn is_blank(&mut self, send: &BlockId) -> bool {
+        self.order_of(send) == OrderIdentity::default()
     }
 
-    fn compared_order(&self, send: &BlockId, review: &mut Review) -> OrderIdentity {
-        *review.compared.entry(*send).or_insert_with(|| self.order_of(send))
+    fn is_declined(&self, loser: &BlockId) -> bool {
+        self.owner.debts.declined.contains(loser)
     }
 
-    fn order_of(&self, send: &BlockId) -> OrderIdentity {
-        let logged = OrderIdentity::new(&self.key, self.orders.key_of(send), self.request_of(send));
-        logged.or(self.retries.learnt.get(send).copied().unwrap_or_default())
+    fn predates_tags(&self, retry: &Rival) -> bool {
+        retry.paid_from < self.owner.first_tagged()
     }
 }

@@ -66,7 +66,7 @@ function debtNotice({ id, to, kind, due, optional, paid_alike: count }) {
   // While something is due, the balance is empty, and a tap could pay nothing.
   if (due > 0) return note("care", "wait", t("debt-due", { ...values, amount: money(due) }));
   const choices = kind.endsWith("lost")
-    ? [choice("pay", t("debt-yes", values)), choice("decline", t(`debt-no-${kind}`))]
+    ? [choice(`pay?paid_alike=${count}`, t("debt-yes", values)), choice("decline", t(`debt-no-${kind}`))]
     : choice("pay", t("pay-rest", values));
   return h("section.stack.debt", {}, note("care", "warning", t(`debt-${kind}`, values)), complaint, choices);
 }

@@ -3,11 +3,20 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use kestrel_node::api::Problem;
 use kestrel_phone::{Debt, Payment};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::Wallet;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Answer {
+    /// The debt's `paid_alike` when the owner was asked. If that has grown since, nothing is paid.
+    paid_alike: Option<usize>,
+}
 
 /// The rejected payments that the owner owes money for, or is asked about
 #[utoipa::path(get, path = "/v1/debts", operation_id = "debts", responses(
@@ -21,15 +30,19 @@ pub async fn list(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Debt>>, 
 /// Pay all of one debt now, from final money
 ///
 /// It needs no idempotency key: once the debt is paid, every further call gets 409, across restores too.
-#[utoipa::path(post, path = "/v1/debts/{id}/pay", operation_id = "repay", responses(
+#[utoipa::path(post, path = "/v1/debts/{id}/pay", operation_id = "repay", params(Answer), responses(
     (status = 200, description = "The repayment is signed", body = Payment),
     (status = 409, description = "Nothing is owed for that payment that could be paid now"),
     (status = 422, description = "That is no block id, or there is too little final money"),
     (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting"),
     (status = 507, description = "The disk is full"),
 ))]
-pub async fn pay(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
-    Ok(Json(wallet.phone.repay(id.parse()?).await?))
+pub async fn pay(
+    State(wallet): State<Arc<Wallet>>,
+    Path(id): Path<String>,
+    Query(answer): Query<Answer>,
+) -> Result<Json<Payment>, Problem> {
+    Ok(Json(wallet.phone.repay_beyond(id.parse()?, answer.paid_alike).await?))
 }
 
 /// Say that a lost payment was no second purchase, or was not the owner's

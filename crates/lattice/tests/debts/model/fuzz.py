@@ -22,6 +22,7 @@ BREAK plants one mistake, which must fail here or in cases.py:
     by-height         a good standing clears the conflicts at or below its head, and no others
     first-proof       a light stall keeps only an account's first conflict
     every-loser       a loser is repaid though it may have been retried
+    no-spares         late tags repay a loser though her answer has repaid another in its place
     by-price          a winner at a loser's price settles it, with no discharge
     one-for-all       one winner can discharge several losers of one branch
     repay-repayments  a lost repayment is a debt
@@ -60,6 +61,7 @@ class World:
         self.closings, self.stolen, self.forfeits = {}, set(), {}
         self.restores, self.discharges, self.order_of, self.tagged = restores, {}, {}, set()
         self.tags_kept = self.rng.choice((0, 0.7, 1, 1))  # the share of order tags that a witness can give back
+        self.waits_for_tags = self.tags_kept == 1 and seed % 2 == 0  # she answers no question
         self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
         self.forces = self.hostile and self.rng.random() < 0.3
         self.addresses = {who: [who] for who in "ABCDE"}
@@ -199,28 +201,56 @@ class World:
 
     # An honest wallet
 
-    def is_same_order(self, phone, *sends):
-        """What her wallet can tell from its own log, and from the tags that have come back. None if it cannot."""
-        known = {*phone.keys.values(), *(self.tagged if phone.valley == 0 or self.rng.random() < 0.5 else ())}
-        return len({self.order_of[id] for id in sends}) == 1 if known.issuperset(sends) else None
+    def is_paid(self, view, known, loser, orders, unmatched=()):
+        """Whether one of these orders, or of the `unmatched` losers, was a loser's. None if her tags do not tell."""
+        others = [view.blocks.get(it.send) or self.made[it.send] for it in orders if it.paid_from >= view.fork(loser)]
+        others = [b for b in others if b.id not in view.branch(loser) and loser.id not in view.branch(b)]
+        answers = {
+            self.order_of[loser.id] == self.order_of[b.id] if {loser.id, b.id} <= known else None
+            for b in [*others, *unmatched]
+        }
+        return True if True in answers else None if None in answers else False
+
+    def spare_payments(self, view, known, loser, alike):
+        """The fewest and the most payments that repeat an order, and that no other loser is discharged for.
+        Then the losers that are known to be discharged for such a payment."""
+        fewest, most, last_repeat, unmatched = 0, 0, -1, []
+        for index, order in enumerate(alike):
+            for b in order.losers:
+                if b.id != order.send:
+                    is_paid = self.is_paid(view, known, b, alike, unmatched)
+                    fewest, most = fewest - (not is_paid), most - (is_paid is False)
+                    unmatched += [b] * (is_paid is False)
+                elif (repeats := self.is_paid(view, known, b, alike[:index])) is not False:
+                    fewest, most, last_repeat = fewest + bool(repeats), most + 1, order.paid_from
+        if last_repeat < view.fork(loser) or BREAK == "no-spares":
+            return 0, 0, unmatched
+        return fewest, most, unmatched
 
     def retry_of(self, phone, loser, ask):
-        """The paid order that a loser was for, False if it was for none, or None if she must be asked."""
+        """The paid order for which to discharge a loser, False if it is unpaid, or None if she must be asked."""
         view = self.view(phone.valley)
         alike = [order for order in view.paid_orders(phone.account) if order.price == view.price(loser)]
-        answers = [(order, self.is_same_order(phone, loser.id, order.send)) for order in alike]
-        possible = [(order, is_same) for order, is_same in answers if view.may_be_for(loser, order)]
-        if view.repaid(loser) or not possible or BREAK == "every-loser":
+        free = [order for order in alike if view.may_be_for(loser, order)]
+        if view.repaid(loser) or not free or BREAK == "every-loser":
             return False
-        order, is_same = min(possible, key=lambda it: (True, None, False).index(it[1]))
-        if any(is_same for _, is_same in answers):
+        in_reach = 1 if phone.valley == 0 else self.rng.choice((0, 0.5, 1))
+        known = {*phone.keys.values(), *(id for id in sorted(self.tagged) if self.rng.random() < in_reach)}
+        order = min(free, key=lambda it: (True, None, False).index(self.is_paid(view, known, loser, [it])))
+        fewest, most, unmatched = self.spare_payments(view, known, loser, alike)
+        is_paid = self.is_paid(view, known, loser, alike, unmatched)
+        if is_paid or fewest > 0:
+            self.seen["discharges for a spare payment"] += not is_paid
             return order
-        if is_same is False:
+        if is_paid is False and most <= 0:
             return False
-        if not ask or self.tags_kept == 1 and phone.account not in self.stolen:
+        if not ask or self.waits_for_tags and phone.account not in self.stolen:
             return None
+        # She knows how many purchases she made, and not which send was for which.
         self.seen["questions"] += 1
-        return any(self.order_of[it.send] == self.order_of[loser.id] for it in alike) and order
+        lost = [b.id for b in view.lost_sends(phone.account) if view.price(b) == view.price(loser)]
+        purchases = {self.order_of[id] for id in [*lost, *(it.send for it in alike)]}
+        return len(purchases) <= len(alike) and order
 
     def discharge(self, phone, loser, order):
         self.discharges[self.sign(phone, "send", phone.account, 1).id] = Discharge(loser.id, order.paid_from)
@@ -630,9 +660,9 @@ class World:
         return paid
 
     def sale(self, key):
-        """With every tag, each order is judged by itself. A person cannot say which of two like payments was which."""
+        """By tags alone, each order is judged by itself. A person cannot say which of two like payments was which."""
         account, to, amount = self.orders[key]
-        return account[0], to, amount, key if self.tags_kept == 1 and not self.hostile else None
+        return account[0], to, amount, key if self.waits_for_tags and not self.hostile else None
 
     def ordered(self):
         ordered = Counter()
