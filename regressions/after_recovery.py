@@ -147,7 +147,7 @@ def refused_bank_file_freezes_a_wrong_account(binary: Path, trigger: bool) -> tu
 @case
 def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> tuple[bool, str]:
     """An office's own file has two accounts of one household, and the second is left out. The agency's node restarts,
-    with the trigger on an empty disk. The second kiosk's list is read, and the same file is paid again."""
+    with the trigger on an empty disk. The same file is paid again, before and after the second kiosk's list."""
     with Programme(binary) as office:
         office.kiosk("far")
         first = register(office, "a", id_number="12345678")
@@ -159,6 +159,7 @@ def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> 
         office.grants(file, "May food", "--pay", "--skip-faults")
         need(lambda: len(done(office, "GET export/statement.csv").rows()) == 1, "one final grant")
         restart_agency(office, loses_disk=trigger)
+        office.grants(file, "May food", "--pay", "--skip-faults")
         carry_list(office, "far")
         again = office.grants(file, "May food", "--pay", "--skip-faults")
         grants = poll(lambda: len(done(office, "GET export/statement.csv").rows()), lambda it: it > 1, 20)

@@ -5,8 +5,9 @@ import time
 from pathlib import Path
 
 from books_disks import known_at_agency
+from corrections import close, name_staff, propose
 from rigs.cases import case, main
-from rigs.console import call, carry_list, done
+from rigs.console import call, carry_list, done, funded_phones
 from rigs.programme import NET, Programme
 from rigs.waiting import need, poll
 
@@ -69,6 +70,60 @@ def decision_covers_a_twin_that_came_after_the_page(binary: Path, trigger: bool)
         carry_list(office, "hill")
         left, paid = doubts(office), pay_register(office)
         return paid == 10_000, f"the page showed {shown} and then {left}, and two households got {paid}"
+
+
+@case
+def decision_that_names_no_twin_covers_one_that_came_later(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A program reads that Amal has lost a phone and matches no record, and decides to pay her. With the trigger the
+    list with her first phone is read just before that, and a colleague's page shows it. In the control it comes after."""
+    with Programme(binary) as office:
+        office.kiosk("hill")
+        register(office, "first", "hill", id_number="42001234")
+        second = register(office, "second", id_number="42001234", lost_phone=True)
+        known_at_agency(office, "first", "second")
+        carry_list(office)
+        shown = doubts(office)
+        if trigger:
+            carry_list(office, "hill")
+            doubts(office)
+        answers = [call(office, f"POST households/{second}/decision", {"pay": True}).status for _ in range(2)]
+        carry_list(office, "hill")
+        paid = pay_register(office)
+        is_well = paid == 5000 and answers == [422 if trigger else 200] * 2
+        return is_well, f"it was shown {shown}, its decision and a retry got {answers}, and she got {paid}"
+
+
+@case
+def approval_with_no_dry_run_pays_a_debt_that_came_later(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A closed phone has paid a stall 20.00, and an officer prepares compensation. With the trigger a second payment
+    turns up before the approval, which has no dry run. The approver then makes one, and approves again."""
+    with Programme(binary) as office:
+        for name in ("old", "stall", "late"):
+            register(office, name)
+        funded_phones(office, "old", "stall", "late")
+        office.stop("old", "stall", "late")
+        close(office, "old", "agency")
+        for payee, cents in (("stall", 2000), ("late", 1000)):
+            office.start(payee, "--light")
+            office.start("old", "--light", near=payee)
+            office.pay("old", payee, cents)
+            office.stop("old", payee)
+        approver, _, officer = name_staff(office)
+
+        def bring(payee: str, cents: int) -> None:
+            office.start(payee, "--light", near="kiosk")
+            need(lambda: done(office, "POST compensation/check", {}, **officer).json()["payable"] == cents, "debt")
+
+        bring("stall", 2000)
+        approver["proposal"] = propose(office, "POST compensation", {}, officer)
+        if trigger:
+            bring("late", 3000)
+        answer = call(office, "POST compensation", **approver)
+        if answer.code() != "plan-changed":
+            return answer.json().get("payments") == 1, f"one payment was prepared, and the approval gets {answer}"
+        shown = [it["cents"] for it in done(office, "POST compensation/check", **approver).json()["payees"]]
+        paid = done(office, "POST compensation", **approver).json()["payments"]
+        return trigger and (shown, paid) == ([2000, 1000], 2), f"the approver saw {shown}, and made {paid} payments"
 
 
 @case

@@ -3,8 +3,12 @@
 //! The agency's chain is the only record. A final payment to the agency is *owed* until the agency has sent the same sum to an
 //! address that has no key. That send is named by the stall and its payment's sequence number, so it is signed once whatever is lost,
 //! restored or forked. A *batch* is a run of such sends, and its file goes to the bank only when they are all final.
+//!
+//! A new ledger key can void a payment that has been retired. So a stall is owed all that it has handed in, less all that it has been
+//! paid in cash, whichever payments the retirements name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref};
 use kestrel_wallet::Order;
@@ -19,16 +23,30 @@ pub(crate) const SERIES: Series = Series(*b"\x03kestrel retires money..");
 /// The tag of a batch that was settled in some other way, and has no file.
 pub const SETTLED: u32 = 0;
 
-/// A stall's [retirement address](retirement_address), and the sequence number of its payment.
+/// A stall's [retirement address](retirement_address), and a [`Redemption::ordinal`].
 type Key = (Address, u32);
 
-/// A final payment to the agency.
+/// By a batch's number, its tag and a stall, the cents that it has retired and that its file has left out.
+pub type Withheld = BTreeMap<(u32, u32, Address), u64>;
+
+/// What a batch has for one stall, in cents.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Payout {
+    /// What it retires.
+    pub retired: u64,
+    /// The part of that which the stall's final payments no longer cover. A file that is made now leaves it out.
+    pub voided: u64,
+}
+
+/// A final payment to the agency, or what is owed of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Redemption {
     /// The stall's send.
     pub send: BlockId,
-    /// What it moved.
+    /// How much.
     pub amount: Amount,
+    /// It names the retirement. It is the send's sequence number, unless a retirement has that already.
+    pub ordinal: u32,
     /// The sequence number of the agency's receive.
     pub received: u32,
 }
@@ -58,10 +76,12 @@ pub struct CashBook {
     /// The agency's receives whose sends were not final then.
     unsettled: Vec<Ref>,
     redemptions: BTreeMap<Key, Redemption>,
-    /// The payments that the agency has claimed, and that have finally moved nothing.
-    rejected: BTreeSet<Key>,
-    owed: BTreeSet<Key>,
-    retired: BTreeSet<Key>,
+    /// By retirement address, each account that the agency has claimed a payment of.
+    stalls: BTreeMap<Address, Address>,
+    /// In cents.
+    retired: BTreeMap<Key, u64>,
+    /// Where `redemptions` and `retired` differ.
+    unbalanced: BTreeSet<Key>,
     batches: Vec<Batch>,
 }
 
@@ -78,10 +98,10 @@ impl Redemption {
 
     /// The order that retires it, in the batch with this tag.
     pub fn retirement(&self, network: &Network, tag: u32, minute: u32) -> NamedOrder {
-        let request =
-            Hash(blake3::derive_key("kestrel 2027 retirement", &[&self.send.hash.0[..], &tag.to_le_bytes()].concat()));
+        let subject = [&self.send.hash.0[..], &tag.to_le_bytes(), &self.ordinal.to_le_bytes()].concat();
+        let request = Hash(blake3::derive_key("kestrel 2027 retirement", &subject));
         let order = Order { request, to: retirement_address(network, &self.send.account), amount: self.amount, minute };
-        NamedOrder { name: PaymentName { series: SERIES, ordinal: self.send.seq, approved: tag }, order }
+        NamedOrder { name: PaymentName { series: SERIES, ordinal: self.ordinal, approved: tag }, order }
     }
 }
 
@@ -111,7 +131,7 @@ impl CashBook {
         let (winners, mut last) = (lattice.winners(agency), None);
         for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)).take(most) {
             match lattice.fields(at).body {
-                LocalBody::Receive { .. } => self.unsettled.push(at),
+                LocalBody::Receive { .. } => self.read_claim(lattice, at),
                 LocalBody::Send { to, .. } if lattice.height(to) == 0 => self.read_retirement(lattice, at),
                 _ => {}
             }
@@ -127,9 +147,44 @@ impl CashBook {
         self.head.map_or(0, |head| head.seq + 1) == winners.len()
     }
 
-    /// The redemptions that are not retired.
-    pub fn owed(&self) -> impl Iterator<Item = &Redemption> {
-        self.owed.iter().map(|key| &self.redemptions[key])
+    /// What is owed, in the order in which the agency has claimed it.
+    pub fn owed(&self, withheld: &Withheld) -> Vec<Redemption> {
+        let mut owed = Vec::new();
+        for (stall, balance) in self.balances(withheld) {
+            let mut left = u64::try_from(balance).unwrap_or(0);
+            for key in self.unbalanced.range(keys_of(stall)).rev().filter(|key| !self.retired.contains_key(key)) {
+                let Ok(amount) = Amount::try_from(left.min(self.handed_in(key))) else { break };
+                left -= amount.cents();
+                owed.push(Redemption { amount, ..self.redemptions[key] });
+            }
+            // The rest has come in the place of a voided payment, whose retirement has taken the name.
+            let is_retired = |key: &Key| self.retired.contains_key(key);
+            if let Ok(amount) = Amount::try_from(left)
+                && let Some((_, rival)) = self.redemptions.range(keys_of(stall)).rfind(|(key, _)| is_retired(key))
+                && let Some(ordinal) = (0..=u32::MAX).rfind(|ordinal| !is_retired(&(stall, *ordinal)))
+            {
+                owed.push(Redemption { amount, ordinal, ..*rival });
+            }
+        }
+        owed.sort_unstable_by_key(|redemption| redemption.received);
+        owed
+    }
+
+    /// By retirement address, the cents that a stall has handed in beyond its cash. Those that are left out are even.
+    fn balances(&self, withheld: &Withheld) -> BTreeMap<Address, i128> {
+        let mut balances = BTreeMap::<Address, i128>::new();
+        for key in &self.unbalanced {
+            let retired = self.retired.get(key).copied().unwrap_or(0);
+            *balances.entry(key.0).or_default() += i128::from(self.handed_in(key)) - i128::from(retired);
+        }
+        for (&(number, tag, stall), cents) in withheld {
+            let batch = self.batches.iter().filter(|batch| (batch.number, batch.tag) == (number, tag));
+            let mut addresses = batch.flat_map(|batch| &batch.retired).map(|(key, _)| key.0);
+            if let Some(address) = addresses.find(|address| self.stalls.get(address) == Some(&stall)) {
+                *balances.entry(address).or_default() += i128::from(*cents);
+            }
+        }
+        balances
     }
 
     /// The earliest first.
@@ -137,40 +192,49 @@ impl CashBook {
         &self.batches
     }
 
-    /// The cents that a batch pays each stall, less any that a new ledger key has voided. None until all its hand-ins are final.
-    pub fn payouts(&self, batch: &Batch) -> Option<BTreeMap<Address, u64>> {
-        let mut payouts = BTreeMap::<Address, u64>::new();
+    /// What a batch has for each stall. None while any payment that it retires may yet become final.
+    pub fn payouts(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        batch: &Batch,
+        withheld: &Withheld,
+    ) -> Option<BTreeMap<Address, Payout>> {
+        let pending = self.unsettled.iter().filter(|claim| !lattice.status(**claim).is_final);
+        let pending = BTreeSet::from_iter(pending.filter_map(|claim| Some(claimed_by(lattice, *claim)?.0)));
+        let (balances, mut payouts) = (self.balances(withheld), BTreeMap::<Address, Payout>::new());
         for (key, amount) in &batch.retired {
-            match self.redemptions.get(key) {
-                Some(redemption) => {
-                    let payout = payouts.entry(redemption.send.account).or_default();
-                    *payout = payout.saturating_add(redemption.amount.min(*amount).cents());
-                }
-                None if self.rejected.contains(key) => {}
-                None => return None,
+            if pending.contains(key) && !self.redemptions.contains_key(key) {
+                return None;
             }
+            let payout = payouts.entry(*self.stalls.get(&key.0)?).or_default();
+            payout.retired = payout.retired.saturating_add(amount.cents());
+            payout.voided = payout.retired.min(balances.get(&key.0).map_or(0, overpaid));
         }
         Some(payouts)
     }
 
-    /// The number of the first final batch that retires money again, or retires what no stall has handed in and no new ledger key
-    /// can have voided.
+    /// The number of the first final batch that retires money again, or retires what no stall has handed in.
+    ///
+    /// After a new ledger key, a payment that the agency has claimed counts in full, even if it is rejected now.
     pub fn first_unfounded(&self, lattice: &Lattice<impl BlockStore>) -> Option<u32> {
         let (mut seen, unvoided) = (BTreeSet::new(), blocks_before_any_handover(lattice));
+        let mut claimed = claimed_cents(lattice);
         for batch in self.batches.iter().filter(|batch| batch.is_final(lattice)) {
-            for (retired, seq) in batch.retired.iter().zip(batch.number..) {
-                if !seen.insert(retired.0) || (seq < unvoided && self.handed_in(&retired.0) != retired.1.cents()) {
+            for ((key, amount), seq) in batch.retired.iter().zip(batch.number..) {
+                let left = claimed.entry(key.0).or_default();
+                let is_wrong = seq < unvoided && self.handed_in(key) != amount.cents();
+                if !seen.insert(key) || is_wrong || *left < amount.cents() {
                     return Some(batch.number);
                 }
+                *left -= amount.cents();
             }
         }
         None
     }
 
-    /// The cents that final batches retire beyond what has been handed in.
-    pub fn voided(&self, lattice: &Lattice<impl BlockStore>) -> u64 {
-        let retired = self.batches.iter().filter(|batch| batch.is_final(lattice)).flat_map(|batch| &batch.retired);
-        sum(retired.map(|(key, amount)| amount.cents().saturating_sub(self.handed_in(key))))
+    /// The cents that have been retired for stalls beyond what their final payments have handed in.
+    pub fn voided(&self) -> u64 {
+        sum(self.balances(&Withheld::new()).values().map(overpaid))
     }
 
     fn handed_in(&self, key: &Key) -> u64 {
@@ -197,24 +261,32 @@ impl CashBook {
     /// Where all the money is.
     pub fn money(&self, lattice: &Lattice<impl BlockStore>) -> Money {
         let (money, redeemed) = (Money::of(lattice), sum(self.batches.iter().map(|batch| batch.cents)));
-        let owed = sum(self.owed().map(|redemption| redemption.amount.cents()));
+        let owed = sum(self.owed(&Withheld::new()).iter().map(|redemption| redemption.amount.cents()));
         Money { unclaimed: money.unclaimed.saturating_sub(redeemed), redeemed, owed, ..money }
     }
 
+    fn read_claim(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref) {
+        self.stalls.extend(claimed_by(lattice, receive).map(|(key, send)| (key.0, send.account)));
+        self.unsettled.push(receive);
+    }
+
     /// What the ledger forwards from a closed account is inherited, and is owed to nobody.
-    fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, send: Ref) {
-        let id = lattice.id(send);
-        let key = (retirement_address(lattice.network(), &id.account), id.seq);
-        let Ok(amount) = Amount::try_from(lattice.moved(receive)) else {
-            self.rejected.insert(key);
-            return;
-        };
-        if lattice.is_past_close(send) || id.account == lattice.network().agency_address() {
+    fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, source: Ref) {
+        let (send, Ok(amount)) = (lattice.id(source), Amount::try_from(lattice.moved(receive))) else { return };
+        if lattice.is_past_close(source) || send.account == lattice.network().agency_address() {
             return;
         }
-        self.redemptions.insert(key, Redemption { send: id, amount, received: lattice.fields(receive).seq });
-        if !self.retired.contains(&key) {
-            self.owed.insert(key);
+        let (key, received) =
+            ((retirement_address(lattice.network(), &send.account), send.seq), lattice.fields(receive).seq);
+        self.redemptions.insert(key, Redemption { send, amount, ordinal: send.seq, received });
+        self.compare(key);
+    }
+
+    fn compare(&mut self, key: Key) {
+        if self.retired.get(&key) == Some(&self.handed_in(&key)) {
+            self.unbalanced.remove(&key);
+        } else {
+            self.unbalanced.insert(key);
         }
     }
 
@@ -227,8 +299,9 @@ impl CashBook {
             return;
         }
         let (key, tag) = ((lattice.address(to), name.ordinal), name.approved);
-        self.owed.remove(&key);
-        self.retired.insert(key);
+        let retired = self.retired.entry(key).or_default();
+        *retired = retired.saturating_add(amount.cents());
+        self.compare(key);
         // What is signed again after a fork keeps its tag, but must not join a batch whose file may have gone to the bank.
         if !self
             .batches
@@ -242,6 +315,40 @@ impl CashBook {
         (batch.cents, batch.last) = (batch.cents.saturating_add(amount.cents()), at);
         batch.retired.push((key, amount));
     }
+}
+
+/// All the keys of one retirement address.
+pub(crate) fn keys_of(stall: Address) -> RangeInclusive<Key> {
+    (stall, 0)..=(stall, u32::MAX)
+}
+
+fn overpaid(balance: &i128) -> u64 {
+    (-balance).clamp(0, u64::MAX.into()) as u64
+}
+
+/// The send that a receive names, with its key.
+fn claimed_by(lattice: &Lattice<impl BlockStore>, receive: Ref) -> Option<(Key, BlockId)> {
+    let send = lattice.block(receive).source_id()?;
+    Some(((retirement_address(lattice.network(), &send.account), send.seq), send))
+}
+
+/// By retirement address, the most that the payments which the agency has claimed on any branch can have handed in.
+fn claimed_cents(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Address, u64> {
+    let mut claimed = BTreeMap::<Address, u64>::new();
+    let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return claimed };
+    let blocks = lattice.winners(agency).iter_from(0).chain(lattice.others(agency));
+    let receives = blocks.filter(|at| matches!(lattice.fields(*at).body, LocalBody::Receive { .. }));
+    for (key, send) in BTreeSet::from_iter(receives.filter_map(|at| claimed_by(lattice, at))) {
+        let cents = match lattice.find(&send).map(|at| (lattice.fields(at).body, lattice.is_past_close(at))) {
+            Some((LocalBody::Send { to, amount, .. }, false)) if to == agency => amount.cents(),
+            Some(_) => 0,
+            // A node drops a voided block that it has no signature for, and only that block has the amount.
+            None => Amount::MOST,
+        };
+        let total = claimed.entry(key.0).or_default();
+        *total = total.saturating_add(cents);
+    }
+    claimed
 }
 
 /// How many of the agency's blocks were anchored by checkpoints that no new ledger key has touched.

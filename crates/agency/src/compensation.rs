@@ -119,6 +119,45 @@ impl Plan {
     pub fn is_over_budget(&self) -> bool {
         self.cost > self.budget.saturating_sub(self.spent)
     }
+
+    /// The cents that it pays each payee.
+    pub fn payees(&self) -> BTreeMap<Address, u64> {
+        let mut payees = BTreeMap::<Address, u64>::new();
+        for ((payee, _), cents) in Mandate::of(self).0 {
+            let total = payees.entry(payee).or_default();
+            *total = total.saturating_add(cents);
+        }
+        payees
+    }
+}
+
+/// What is left to pay of a plan that a person has approved, in cents by payee and purpose. It bounds each later plan of that run.
+pub struct Mandate(BTreeMap<(Address, Option<Purpose>), u64>);
+
+impl Mandate {
+    /// All of a plan.
+    pub fn of(plan: &Plan) -> Self {
+        let mut left = BTreeMap::<_, u64>::new();
+        for payment in &plan.payments {
+            if let Body::Send { to, amount, .. } = payment {
+                let cents = left.entry((*to, payment.purpose())).or_default();
+                *cents = cents.saturating_add(amount.cents());
+            }
+        }
+        Self(left)
+    }
+
+    /// Takes these payments off it. Returns false if it does not cover them all.
+    pub fn spend(&mut self, payments: &[Body]) -> bool {
+        for payment in payments {
+            let Body::Send { to, amount, .. } = payment else { return false };
+            match self.0.get_mut(&(*to, payment.purpose())) {
+                Some(left) if *left >= amount.cents() => *left -= amount.cents(),
+                _ => return false,
+            }
+        }
+        true
+    }
 }
 
 /// A closed account, as the agency's chain has it.

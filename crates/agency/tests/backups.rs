@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use kestrel_agency::books::{Books, Details, Error, FILE, KioskList, Registration};
+use kestrel_agency::books::{Books, Call, Details, Error, FILE, KioskList, Member, Registration, Role, RoundRow};
+use kestrel_agency::grants::{Kind, Name};
 use kestrel_lattice::Address;
 use kestrel_lattice::fixture::Fixture;
 use tempfile::TempDir;
@@ -139,15 +140,24 @@ fn an_old_disk_does_not_replace_a_backup_that_has_a_later_change() {
 }
 
 #[test]
-fn a_flipped_bit_in_a_name_or_a_bank_account_is_never_backed_up() {
+fn a_flipped_bit_in_any_text_is_never_backed_up() {
     let (node, [stall, kiosk]) = (Node::new(), [1, 9].map(|it| Address([it; 32])));
     let details = Details { name: "Zubaida".into(), bank: "77001122".into(), ..Details::default() };
     let registrations = vec![Registration { address: stall, time: 1, details }];
     node.books().import(&KioskList { kiosk, time: 1, ends: None, registrations }, false).unwrap();
     node.add(2);
+    let (who, call) = (
+        Member { name: "Officer".into(), role: Role::Officer },
+        Call { method: "POST".into(), target: "/v1/mints".into() },
+    );
+    node.books().propose(&who, &call, (b"its body", Some("its summary")), "its digest", 1).unwrap();
+    let row = RoundRow { line: 2, grant: None, reference: "ref-17".into(), fault: Some("a-fault".into()) };
+    node.books().record_round(&Name::new(Kind::Programme, "winter"), ([0; 32], "5,9-12"), vec![row], 1).unwrap();
+    node.books().name_kiosk(&kiosk, "Hillside", None).unwrap();
     node.restore(&node.back_up().unwrap()).unwrap();
     let sound = fs::read(node.path()).unwrap();
-    for text in ["Zubaida", "77001122", "Household 2"] {
+    let texts = "Zubaida|77001122|Household 2|Officer|mints|its body|its summary|its digest|ref-17|a-fault|winter|5,9-12|Hillside";
+    for text in texts.split('|').chain(["viewer", "last_list"]) {
         let places = Vec::from_iter((0..sound.len()).filter(|at| sound[*at..].starts_with(text.as_bytes())));
         assert!(!places.is_empty());
         for (at, bit) in places.into_iter().flat_map(|at| [(at, 1), (at, 0x80)]) {

@@ -1,9 +1,11 @@
 //! What the agency owes stalls, its batches, and the grants that it can take back.
 
+mod voided;
+
 use std::collections::BTreeMap;
 
 use kestrel_agency::Money;
-use kestrel_agency::cash_out::{CashBook, Redemption};
+use kestrel_agency::cash_out::{CashBook, Redemption, Withheld};
 use kestrel_agency::ending::recallable;
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::town::Town;
@@ -45,14 +47,15 @@ fn only_what_a_final_payment_moved_is_owed() {
     town.anchor();
     assert_eq!(totals(&town, &mut book), (30 + 100 + 1, 0));
 
-    for redemption in Vec::from_iter(book.owed().copied()) {
+    for redemption in book.owed(&Withheld::new()) {
         retire(&mut town, &redemption, 7);
     }
     assert_eq!(totals(&town, &mut book), (0, 131));
     assert!(!book.batches()[0].is_final(&town.lattice));
     town.anchor();
     assert!(book.batches()[0].is_final(&town.lattice));
-    assert_eq!(book.payouts(&book.batches()[0]).unwrap()[&town.heads[2].account], 100);
+    let payout = book.payouts(&town.lattice, &book.batches()[0], &Withheld::new()).unwrap()[&town.heads[2].account];
+    assert_eq!((payout.retired, payout.voided), (100, 0));
     assert_eq!(book.first_unfounded(&town.lattice), None);
 }
 
@@ -64,8 +67,7 @@ fn a_restored_agency_that_forks_retires_each_payment_once_and_adds_to_no_earlier
     }
     town.anchor();
     totals(&town, &mut book);
-    let (mut owed, backup) = (Vec::from_iter(book.owed().copied()), town.heads[0]);
-    owed.sort_by_key(|redemption| redemption.received);
+    let (owed, backup) = (book.owed(&Withheld::new()), town.heads[0]);
     let paid = retire(&mut town, &owed[0], 1);
     town.anchor();
 
@@ -89,12 +91,13 @@ fn an_audit_finds_money_that_is_retired_twice_or_was_never_handed_in() {
         let mut town = Town::new(&[100]);
         town.pay(1, 0, 10);
         town.anchor();
-        let real = *CashBook::whole(&town.lattice).owed().next().unwrap();
+        let real = CashBook::whole(&town.lattice).owed(&Withheld::new())[0];
         if (seq, cents) == (0, 10) {
             retire(&mut town, &real, 1);
         }
         let send = BlockId { seq: real.send.seq + seq, ..real.send };
-        let wrong = retire(&mut town, &Redemption { send, amount: cents.try_into().unwrap(), ..real }, 2);
+        let wrong =
+            retire(&mut town, &Redemption { send, ordinal: send.seq, amount: cents.try_into().unwrap(), ..real }, 2);
         town.anchor();
         assert_eq!(CashBook::whole(&town.lattice).first_unfounded(&town.lattice), Some(wrong.seq));
     }
@@ -110,7 +113,9 @@ fn only_what_was_final_at_the_upgrade_may_have_been_paid_by_hand() {
     town.lattice.update();
     let owed = |town: &Town| {
         let book = CashBook::whole(&town.lattice);
-        BTreeMap::from_iter(book.owed().map(|it| (it.amount.cents(), it.may_be_settled(&town.lattice))))
+        BTreeMap::from_iter(
+            book.owed(&Withheld::new()).iter().map(|it| (it.amount.cents(), it.may_be_settled(&town.lattice))),
+        )
     };
     assert_eq!(owed(&town), [(10, false)].into());
     town.lattice.set_write_off(WriteOff::of(&town.lattice));

@@ -3,7 +3,7 @@
 mod returns;
 mod written_off;
 
-use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Forfeit, LossSearch};
 use kestrel_lattice::debts::{Debts, WriteOff, up_to};
 use kestrel_lattice::fixture::{mint, send};
@@ -756,4 +756,26 @@ fn a_saved_payment_that_a_closing_rejects_is_due_from_the_heir() {
     town.anchor();
     let [debt] = Debts::new(&town.lattice).liabilities(town.account(5))[..] else { panic!("there is no debt") };
     assert_eq!(debt.due, 20, "the heir is only asked");
+}
+
+#[test]
+fn an_approved_run_pays_no_debt_that_comes_while_it_lasts() {
+    let mut town = town();
+    pay_again(&mut town, CHEAT, 4, 30);
+    pay_again(&mut town, CHEAT, 5, 30);
+    town.anchor();
+    let fork = town.heads[CHEAT];
+    town.close(CHEAT, AGENCY);
+    let approved = plan(&town, &Terms::default());
+    town.sign(AGENCY, approved.payments[0].clone());
+    let covers_the_rest = |town: &Town| {
+        let (mut mandate, rest) = (Mandate::of(&approved), plan(town, &Terms::default()).payments);
+        assert!(mandate.spend(&approved.payments[..1]) && !rest.is_empty());
+        mandate.spend(&rest)
+    };
+    assert!(covers_the_rest(&town));
+    town.heads[CHEAT] = fork;
+    pay_again(&mut town, CHEAT, 5, 7);
+    town.anchor();
+    assert!(!covers_the_rest(&town));
 }

@@ -276,6 +276,12 @@ fn the_books_the_title_and_each_row_must_name_one_currency() {
         ("ＫＥＳ", "KES", "USD"),
         ("Kenyan shillings", "KES", "UGX"),
         ("US Dollars", "USD", "LRD"),
+        ("Sudanese pounds", "SDG", "SSP"),
+        ("Sudanese", "SDG", "SSP"),
+        ("South Sudanese Pound", "SSP", "SDG"),
+        ("pounds", "SSP", "USD"),
+        ("CFA francs", "XAF", "CDF"),
+        ("CFA francs", "XOF", "GNF"),
     ] {
         let file = fill(&format!("address,amount,currency\n{{A}},20,{label}"));
         let in_books = |own| GrantFile::read(&NETWORK, "May", own, file.as_bytes()).unwrap().faults;

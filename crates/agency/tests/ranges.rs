@@ -4,7 +4,7 @@ use std::fs;
 
 use kestrel_agency::audit::files::{EVIDENCE, PAYMENTS, POSTINGS};
 use kestrel_agency::audit::{Audit, Failure, Finding, TableWriter};
-use kestrel_agency::cash_out::{CashBook, Redemption};
+use kestrel_agency::cash_out::{CashBook, Payout, Redemption, Withheld};
 use kestrel_agency::range::{self, CLOSING, NoRange, OPENING, RangeEvidence, RangeSummary};
 use kestrel_agency::{Evidence, Labels};
 use kestrel_lattice::fixture::{Fixture, send};
@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-struct Range {
+pub struct Range {
     dir: TempDir,
     summary: RangeSummary,
 }
@@ -70,7 +70,7 @@ fn hostile_town(seed: u64) -> Town {
     }
     town.anchor();
     town.close(5, 0);
-    for redemption in CashBook::whole(&town.lattice).owed().step_by(2) {
+    for redemption in CashBook::whole(&town.lattice).owed(&Withheld::new()).iter().step_by(2) {
         retire(&mut town, redemption);
     }
     town.anchor();
@@ -78,7 +78,7 @@ fn hostile_town(seed: u64) -> Town {
 }
 
 /// Exports and audits ranges that end at these checkpoints, and compares them with a whole export.
-fn assert_agreement(town: &Town, ends: impl IntoIterator<Item = u64>) -> Vec<Range> {
+pub fn assert_agreement(town: &Town, ends: impl IntoIterator<Item = u64>) -> Vec<Range> {
     let network = &town.fixture.network;
     let whole =
         Audit::of(network, &Evidence::start(&town.lattice).step(&town.lattice, usize::MAX).unwrap()[..]).unwrap();
@@ -151,7 +151,7 @@ fn a_range_holds_the_ledger_and_the_agency_to_what_earlier_ranges_have_shown() {
         let mut town = Town::new(&[100, 0, 50]);
         town.pay(3, 0, 10);
         town.anchor();
-        let retired = *CashBook::whole(&town.lattice).owed().next().unwrap();
+        let retired = CashBook::whole(&town.lattice).owed(&Withheld::new())[0];
         retire(&mut town, &retired);
         town.anchor();
         town.close(1, 2);
@@ -234,7 +234,7 @@ fn a_hand_in_that_a_new_ledger_key_has_voided_is_reported_and_is_not_paid() {
     let ((after, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
     let sends = [(1, 30_u64), (2, 20)].map(|(stall, cents)| (town.pay(stall, 0, cents), cents));
     for (send, cents) in sends {
-        retire(&mut town, &Redemption { send, amount: cents.try_into().unwrap(), received: 0 });
+        retire(&mut town, &Redemption { send, amount: cents.try_into().unwrap(), ordinal: send.seq, received: 0 });
     }
     town.fork(1, &sends[0].0, true);
     let successor = Successor { key: key.public(), after, repeats_to: after + 2 };
@@ -248,7 +248,9 @@ fn a_hand_in_that_a_new_ledger_key_has_voided_is_reported_and_is_not_paid() {
         town.lattice.update();
     }
     let book = CashBook::whole(&town.lattice);
-    assert_eq!(book.payouts(&book.batches()[0]), Some([(town.heads[2].account, 20)].into()));
+    let payouts =
+        [(1, 30, 30), (2, 20, 0)].map(|(at, retired, voided)| (town.heads[at].account, Payout { retired, voided }));
+    assert_eq!(book.payouts(&town.lattice, &book.batches()[0], &Withheld::new()), Some(payouts.into()));
     let whole = Audit::of(&network, &Evidence::start(&town.lattice).step(&town.lattice, usize::MAX).unwrap()[..]);
     assert_eq!(whole.unwrap().summary().voided, 30);
     // The rival hands in one cent, which a range counts though the agency has not claimed it.

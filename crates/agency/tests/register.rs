@@ -188,3 +188,16 @@ fn a_backdated_record_neither_changes_a_household_nor_takes_its_place() {
 fn a_kiosk_that_has_reported_nothing_since_cannot_make_a_household_doubtful() {
     assert_eq!(after_a_thiefs_list(102).1[0], Status::Ok, "the victim waits");
 }
+
+#[test]
+fn reversing_an_exclusion_covers_only_the_twin_that_is_shown() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let records = [(1, "A|1234||"), (2, "B||0712345678|"), (3, "C|1234|0712345678|")];
+    books.import(&list(9, records.map(|(account, text)| (account, household(text)))), false).unwrap();
+    let statuses = [false, true, true].map(|is_paid| {
+        books.decide(&address(3), is_paid, 1).unwrap();
+        books.household(&address(3)).unwrap().unwrap().status
+    });
+    assert_eq!(statuses, [Status::Excluded, Status::Doubtful, Status::Ok]);
+}

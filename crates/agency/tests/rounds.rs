@@ -63,6 +63,7 @@ impl Agency {
             held_back: Default::default(),
             twins: Default::default(),
             has_lost_records: false,
+            is_screened: false,
             unnamed_from: Some(self.first_seq),
             closings: self.closings(),
             minute: 0,

@@ -2,20 +2,30 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use tempfile::NamedTempFile;
 
+const ROOT: u32 = 0;
+
 /// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one. A symbolic link
-/// stays, and the file that it leads to is replaced.
+/// stays, and the file that it leads to is replaced. A service's file that root replaces stays the service's.
 pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     let path = match path.canonicalize() {
         Ok(target) => target,
         Err(error) if error.kind() == io::ErrorKind::NotFound => path.into(),
         Err(error) => return Err(error),
     };
-    draft_beside(&path, mode, bytes)?.persist(&path)?;
+    let draft = draft_beside(&path, mode, bytes)?;
+    if draft.as_file().metadata()?.uid() == ROOT
+        && let Ok(old) = fs::metadata(&path)
+        && old.uid() != ROOT
+    {
+        fchown(draft.as_file(), Some(old.uid()), Some(old.gid()))?;
+        draft.as_file().sync_all()?;
+    }
+    draft.persist(&path)?;
     sync_parent(&path)
 }
 

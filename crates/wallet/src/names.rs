@@ -61,6 +61,8 @@ pub struct SeriesTotal {
     pub last_seq: u32,
     /// Its minute. A mint has none.
     pub last_minute: Option<u32>,
+    /// The highest [`PaymentName::approved`].
+    pub most_approved: u32,
 }
 
 /// An index of the agency's chain. It is built when it is first needed, and again if the winning branch changes.
@@ -228,6 +230,7 @@ impl NameIndex {
             cents: series.total.cents.saturating_add(payment.amount.cents()),
             last_seq: payment.seq,
             last_minute: series.total.last_minute.max(payment.minute),
+            most_approved: series.total.most_approved.max(name.approved),
         };
     }
 

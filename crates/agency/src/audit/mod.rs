@@ -249,7 +249,7 @@ impl Audit {
             unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
             money: self.cash.audited_money(lattice),
             unanchored: crate::money::unanchored_mints(lattice),
-            voided: self.cash.voided(lattice),
+            voided: self.cash.voided(),
         }
     }
 }

@@ -25,6 +25,8 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("name", "settings"),
     ("number, tag", "paid_batches"),
     ("tag, address", "transfers"),
+    ("tag, address", "transfers WHERE currency IS NOT NULL"),
+    ("number, tag, address", "withheld"),
     ("address, reported_by, bank", "bank_accounts WHERE bank != ''"),
     ("id", "changes"),
     ("name", "staff"),

@@ -6,7 +6,7 @@ use kestrel_lattice::Address;
 use rusqlite::{OptionalExtension, params};
 
 use super::{Books, Error, Household, Result, Status, spelling};
-use crate::cash_out::Batch;
+use crate::cash_out::{Batch, Payout, Withheld};
 use crate::spreadsheet::{self, Spreadsheet};
 
 impl Household {
@@ -76,20 +76,43 @@ impl Books {
     pub fn bank_file(
         &self,
         batch: &Batch,
-        payouts: &BTreeMap<Address, u64>,
+        payouts: &BTreeMap<Address, Payout>,
         households: &BTreeMap<Address, Household>,
     ) -> Result<Vec<u8>> {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
         let writing = self.db.unchecked_transaction()?;
         self.check_integrity("transfers")?;
-        for (stall, cents) in payouts {
+        // A row that may have been in a file keeps its sum.
+        let withhold = "INSERT OR IGNORE INTO withheld SELECT ?, tag, address, ? FROM transfers
+                        WHERE tag = ? AND address = ? AND currency IS NULL";
+        for (stall, payout) in payouts.iter().filter(|(_, payout)| payout.voided > 0) {
+            self.db.execute(withhold, params![batch.number, payout.voided, batch.tag, stall.to_string()])?;
+        }
+        let withheld = self.withheld()?;
+        for (stall, payout) in payouts {
             let (name, bank, currency) = self.fix_transfer(batch.tag, stall, households.get(stall))?;
+            let cents =
+                payout.retired.saturating_sub(withheld.get(&(batch.number, batch.tag, *stall)).copied().unwrap_or(0));
+            if cents == 0 {
+                continue;
+            }
             let (address, account) = (stall.to_string(), spelling::account_number(&bank));
             let reference = format!("K{}-{}", batch.number, address[4..12].to_uppercase());
-            sheet.row([&reference, &name, &account, &spreadsheet::amount(*cents), &currency, &address]);
+            sheet.row([&reference, &name, &account, &spreadsheet::amount(cents), &currency, &address]);
         }
         writing.commit()?;
         Ok(sheet.finish())
+    }
+
+    /// What files have left out, because a new ledger key had voided it.
+    pub fn withheld(&self) -> Result<Withheld> {
+        self.check_integrity("withheld")?;
+        let mut withheld = Withheld::new();
+        let rows = self.list("SELECT * FROM withheld", [], |row| <(u32, u32, String, u64)>::try_from(row))?;
+        for (number, tag, stall, cents) in rows {
+            withheld.insert((number, tag, stall.parse().map_err(|_| Error::Damaged)?), cents);
+        }
+        Ok(withheld)
     }
 
     /// The name, the bank account and the currency of one row, which cannot change afterwards.

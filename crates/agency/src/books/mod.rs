@@ -65,6 +65,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/5-records.sql"),
     include_str!("schema/6-transfers.sql"),
     include_str!("schema/7-checks.sql"),
+    include_str!("schema/8-approvals.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 5;
@@ -157,6 +158,11 @@ impl Books {
     pub fn check(&self) -> Result<()> {
         let _reading = self.one_moment()?;
         self.check_integrity("1")?;
+        let mut new = Connection::open_in_memory()?;
+        migrate(&mut new, MIGRATIONS)?;
+        if schema(&self.db)? != schema(&new)? {
+            return Err(Error::Damaged);
+        }
         // SQLite does not notice a text that is no longer UTF-8.
         let tables = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND strict";
         for table in self.list(tables, [], |row| row.get::<_, String>(0))? {
@@ -211,6 +217,12 @@ impl Books {
     ) -> Result<Vec<T>> {
         Ok(self.db.prepare_cached(query)?.query_map(values, read)?.collect::<rusqlite::Result<_>>()?)
     }
+}
+
+/// The definitions that the migrations have made. SQLite words those of the search index itself.
+fn schema(db: &Connection) -> Result<Vec<String>> {
+    let query = "SELECT sql FROM sqlite_schema WHERE sql NOT NULL AND name NOT GLOB 'household_words_*' ORDER BY name";
+    Ok(db.prepare(query)?.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?)
 }
 
 /// Applies the migrations that the file lacks, all or none.

@@ -55,11 +55,13 @@ pub struct LogLine {
 
 impl Books {
     /// Stores a call for approval, unless the same one waits already, and returns its number.
+    /// `shown` is the digest of what it would pay now.
     pub fn propose(
         &mut self,
         who: &Member,
         call: &Call,
         (body, summary): (&[u8], Option<&str>),
+        shown: &str,
         time: u64,
     ) -> Result<u32> {
         let db = self.db.transaction()?;
@@ -72,8 +74,8 @@ impl Books {
             return Err(Error::Refused("too-many-waiting", "too many proposals wait: approve or decline some first"));
         }
         let id = db.query_row(
-            "INSERT INTO proposals VALUES (NULL, ?, ?, ?, ?, 'waiting', ?, ?) RETURNING id",
-            params![time, who.name, call.method, call.target, summary, body],
+            "INSERT INTO proposals VALUES (NULL, ?, ?, ?, ?, 'waiting', ?, ?, ?) RETURNING id",
+            params![time, who.name, call.method, call.target, summary, body, shown],
             |row| row.get(0),
         )?;
         log(&db, (who, time), "prepared", call, Some(id))?;
@@ -93,24 +95,26 @@ impl Books {
 
     /// The body of one of those. What is shown to a person must be a file, since JSON may hold a password's hash.
     pub fn proposed_body(&self, id: u32, is_shown: bool) -> Result<Vec<u8>> {
+        self.check_integrity("proposals")?;
         let query = "SELECT body FROM proposals WHERE id = ? AND state = 'waiting' AND NOT (? AND summary IS NOT NULL)";
         self.db.query_row(query, params![id, is_shown], |row| row.get(0)).optional()?.ok_or(GONE)
     }
 
-    /// Uses a proposal up, and returns its body, if `who` may approve it and it is for this very call.
-    pub fn approve(&mut self, who: &Member, id: u32, call: &Call, time: u64) -> Result<Vec<u8>> {
+    /// Uses a proposal up, and returns its body and its digest, if `who` may approve it and it is for this very call.
+    pub fn approve(&mut self, who: &Member, id: u32, call: &Call, time: u64) -> Result<(Vec<u8>, String)> {
+        self.check_integrity("proposals")?;
         let db = self.db.transaction()?;
         let update =
             "UPDATE proposals SET state = 'approved' WHERE id = ? AND state = 'waiting' AND method = ? AND target = ?
-                      RETURNING prepared_by, body";
-        let row = db.query_row(update, params![id, call.method, call.target], |row| <(String, Vec<u8>)>::try_from(row));
-        let (prepared_by, body) = row.optional()?.ok_or(GONE)?;
+                      RETURNING prepared_by, body, shown";
+        let row = db.query_row(update, params![id, call.method, call.target], |row| <(String, _, _)>::try_from(row));
+        let (prepared_by, body, shown) = row.optional()?.ok_or(GONE)?;
         if who.role < Role::Approver || prepared_by == who.name {
             return Err(Error::Refused("second-person", "an approver who did not prepare it must approve it"));
         }
         log(&db, (who, time), "approved", call, Some(id))?;
         db.commit()?;
-        Ok(body)
+        Ok((body, shown))
     }
 
     /// Records that a call was refused. If it was a proposal, that waits again.
@@ -147,6 +151,7 @@ impl Books {
 
     /// The whole log as a file, the earliest first.
     pub fn log_report(&self) -> Result<Vec<u8>> {
+        ["log", "proposals"].into_iter().try_for_each(|table| self.check_integrity(table))?;
         let mut sheet = Spreadsheet::new(&[
             ("date", "#date"),
             ("who", "#contact+name"),

@@ -99,12 +99,23 @@ impl Books {
 
     /// Records a person's decision that a household is to be paid, or not. One to pay covers only the twin that is shown.
     pub fn decide(&self, address: &Address, is_paid: bool, time: u64) -> Result<()> {
+        self.decide_as_shown(address, is_paid, None, time)
+    }
+
+    /// The same, but one to pay is refused unless its twin is still the one that was `shown`, which is empty for none.
+    pub fn decide_as_shown(&self, address: &Address, is_paid: bool, shown: Option<&str>, time: u64) -> Result<()> {
         let household = self.household(address)?.filter(|it| it.status != Status::Replaced).ok_or(UNKNOWN)?;
         let twins = if is_paid {
             household.twin.unwrap_or_default()
         } else {
             self.statuses()?.twins_of(&household.address).join(" ")
         };
+        if is_paid && shown.is_some_and(|shown| shown != twins) {
+            return Err(Error::Refused(
+                "twin-changed",
+                "that household now looks like another one: compare them first",
+            ));
+        }
         self.db.execute(
             "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
             params![household.address, time, is_paid, twins],

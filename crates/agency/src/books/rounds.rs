@@ -148,6 +148,7 @@ impl Books {
 
     /// One round, with its rows by line.
     pub fn round(&self, id: u32) -> Result<(RoundSummary, Vec<RoundRow>)> {
+        ["rounds", "round_rows"].into_iter().try_for_each(|table| self.check_integrity(table))?;
         let round =
             self.db.query_row(&format!("SELECT {COLUMNS} FROM rounds WHERE id = ?"), [id], summary).optional()?;
         let query = "SELECT line, address, cents, reference, fault FROM round_rows WHERE round = ? ORDER BY line";
@@ -161,11 +162,11 @@ impl Books {
 
     /// Whether the books have lost one of these accounts, which a programme has paid. They then cannot tell who is its duplicate.
     ///
-    /// An agency may pay files without the register. So unless the file `is_from_register`, an empty register has lost nobody,
+    /// An agency may pay files without the register. So unless the programme `needs_register`, an empty register has lost nobody,
     /// and an account need only be in a round of the programme.
-    pub fn have_lost_any(&self, programme: &Name, paid: Vec<Address>, is_from_register: bool) -> Result<bool> {
+    pub fn have_lost_any(&self, programme: &Name, paid: Vec<Address>, needs_register: bool) -> Result<bool> {
         let _reading = self.one_moment()?;
-        if !is_from_register && !self.db.prepare("SELECT 1 FROM households")?.exists([])? {
+        if !needs_register && !self.db.prepare("SELECT 1 FROM households")?.exists([])? {
             return Ok(false);
         }
         let mut is_registered = self.db.prepare("SELECT 1 FROM households WHERE address = ?")?;

@@ -147,10 +147,13 @@ impl Facts {
         self.decisions_about(succession).find(|decision| !is_outdated(decision)).map(|decision| decision.is_paid)
     }
 
-    /// Whether a person has decided about either, in view of the other.
+    /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
+    /// counts only until it is reversed.
     fn were_compared(&self, one: &Succession, other: &Succession) -> bool {
-        self.decisions_about(one).any(|decision| other.has_any(&decision.twins))
-            || self.decisions_about(other).any(|decision| one.has_any(&decision.twins))
+        [(one, other), (other, one)].into_iter().any(|(decided, twin)| {
+            let is_paid = self.decision(decided) == Some(true);
+            self.decisions_about(decided).any(|it| (it.is_paid || !is_paid) && twin.has_any(&it.twins))
+        })
     }
 }
 

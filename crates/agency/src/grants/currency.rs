@@ -1,5 +1,7 @@
 //! The ways in which a file names a currency: a code such as `KES`, or a sign such as `$` or `US$`.
 
+use std::sync::LazyLock;
+
 use iso_currency::Currency;
 use unicode_normalization::UnicodeNormalization;
 
@@ -27,13 +29,36 @@ fn meanings(code: &str) -> Vec<Currency> {
     official.chain([code.as_str()]).filter_map(Currency::from_code).collect()
 }
 
-/// Whether all the words of a label are in the English name of a code's currency, as in "Kenyan shillings" or "US dollar".
+/// The currencies that an English name such as "Kenyan shillings" or "US dollar" may stand for.
+///
+/// A unit by itself stands for all that have it. Otherwise only the closest names count, so "Sudanese pound" is not South Sudan's.
+fn named(label: &str) -> Vec<Currency> {
+    static NAMES: LazyLock<Vec<(Currency, Vec<String>)>> = LazyLock::new(|| {
+        (0..1000).filter_map(Currency::from_numeric).map(|currency| (currency, words(currency.name()))).collect()
+    });
+    let label = words(label);
+    let is_same = |word: &str, in_name: &str| word == in_name || word.strip_suffix('s') == Some(in_name);
+    let mut candidates = Vec::new();
+    for (currency, name) in NAMES.iter() {
+        let is_country = |word: &str| word.eq_ignore_ascii_case(&currency.code()[..2]);
+        if label.iter().all(|word| is_country(word) || name.iter().any(|it| is_same(word, it))) {
+            candidates.push((*currency, name));
+        }
+    }
+    let is_unit = |name: &[String]| matches!((&label[..], name), ([word], [.., unit]) if is_same(word, unit));
+    if !candidates.iter().any(|(_, name)| is_unit(name)) {
+        let fewest_words = candidates.iter().map(|(_, name)| name.len()).min();
+        candidates.retain(|(_, name)| Some(name.len()) == fewest_words);
+    }
+    candidates.into_iter().map(|(currency, _)| currency).collect()
+}
+
+fn words(text: &str) -> Vec<String> {
+    text.split_whitespace().map(str::to_lowercase).collect()
+}
+
 fn is_name_of(label: &str, code: &str) -> bool {
-    meanings(code).iter().any(|currency| {
-        let name = format!("{} {}", currency.name(), &currency.code()[..2]).to_lowercase();
-        let is_in_name = |word: &str| name.split(' ').any(|it| it == word || Some(it) == word.strip_suffix('s'));
-        label.to_lowercase().split_whitespace().all(is_in_name)
-    })
+    meanings(code).iter().any(|currency| named(label).contains(currency))
 }
 
 /// `US$` as `("US", '$')`.

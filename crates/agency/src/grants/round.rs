@@ -20,6 +20,8 @@ use super::{Fault, Grant, Name};
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
+/// This bit of a grant's [`PaymentName::approved`] says that the register held back a row of its file. It outlasts the books.
+const SCREENED: u32 = 1 << 31;
 
 /// The terms on which a file is paid.
 #[derive(Debug, Clone)]
@@ -32,6 +34,8 @@ pub struct Round {
     pub payees: BTreeMap<Address, u64>,
     /// The accounts that the register gives no grant, and why.
     pub held_back: BTreeMap<Address, Fault>,
+    /// Whether the register has a doubt about any account in the file.
+    pub is_screened: bool,
     /// See [`crate::books::Books::twins`].
     pub twins: BTreeMap<Address, Vec<Address>>,
     /// See [`crate::books::Books::have_lost_any`].
@@ -88,13 +92,18 @@ impl Round {
                 _ => due.push(row),
             }
         }
-        let approved = u32::try_from(payments.len() + due.len()).unwrap_or(u32::MAX);
+        let approved = (payments.len() + due.len()) as u32 | if self.is_screened { SCREENED } else { 0 };
         for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
             let name = PaymentName { series: self.programme.series(), ordinal, approved };
             let order = Order { request: row.keys.current, to, amount: row.amount, minute: self.minute };
             outcomes.push((row, Outcome::Due(NamedOrder { name, order })));
         }
         outcomes
+    }
+
+    /// Whether the chain shows that this programme has relied on the register.
+    pub fn was_screened(&self, record: &AgencyRecord<impl BlockStore>) -> bool {
+        record.totals().get(&self.programme.series()).is_some_and(|total| total.most_approved >= SCREENED)
     }
 
     /// Whether this programme has paid nothing, and another, or an earlier version, has recently made most of these payments.
@@ -138,7 +147,7 @@ impl Round {
         matching: &Matching,
     ) -> Option<Fault> {
         // A run was interrupted between two rows of this account, and the file still has the rows that were paid.
-        let approved = payments.values().filter_map(|payment| payment.name).map(|name| name.approved).max();
+        let approved = payments.values().filter_map(|payment| payment.name).map(|name| name.approved & !SCREENED).max();
         let rows = payments.len() + matching.unpaid.len();
         if matching.unmatched.is_empty() && approved.is_some_and(|approved| rows <= approved as usize) {
             return None;

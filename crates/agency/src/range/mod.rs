@@ -46,7 +46,7 @@ pub struct RangeSummary {
     pub closing: Hash,
     /// Where the money is then.
     pub money: Money,
-    /// The cents that it retires beyond what was handed in. Only a new ledger key can excuse any.
+    /// The cents that have been retired by then beyond what was handed in. Only a new ledger key can excuse any.
     pub voided: u64,
 }
 
@@ -142,7 +142,7 @@ fn replay(
             postings,
             closing: hash(&closing),
             money: state.money(&network),
-            voided: state.voided,
+            voided: crate::sum(state.voided.values().copied()),
         },
         closing,
     ))

@@ -223,13 +223,30 @@ impl Replay<'_> {
 
     fn retire(&mut self) -> Result<(), Finding> {
         let may_be_voided = cash_out::last_before_any_handover(self.network).is_some_and(|last| last < self.number);
+        let SettledState { handed_in, voided, .. } = self.state;
         for (send, key, cents) in &self.retirements {
-            let handed_in = self.state.handed_in.remove(key).map_or(0, |(_, cents)| cents);
-            if handed_in != *cents && !may_be_voided {
+            if handed_in.get(key).is_some_and(|(_, moved)| moved == cents) {
+                handed_in.remove(key);
+            } else if may_be_voided {
+                let total = voided.entry(key.0).or_default();
+                *total = total.saturating_add(*cents);
+            } else {
                 return Err(Finding::Retirement(send.seq));
             }
-            self.state.voided = self.state.voided.saturating_add(cents.saturating_sub(handed_in));
         }
+        // A stall's other payments make up for a voided one.
+        for (stall, lacking) in voided.iter_mut() {
+            while *lacking > 0
+                && let Some((&key, (_, owed))) = handed_in.range_mut(cash_out::keys_of(*stall)).next()
+            {
+                let taken = (*lacking).min(*owed);
+                (*lacking, *owed) = (*lacking - taken, *owed - taken);
+                if *owed == 0 {
+                    handed_in.remove(&key);
+                }
+            }
+        }
+        voided.retain(|_, lacking| *lacking > 0);
         Ok(())
     }
 

@@ -30,9 +30,9 @@ pub(super) struct SettledState {
     pub issued: u64,
     pub forfeited: u64,
     pub redeemed: u64,
-    /// What the present range has retired beyond what was handed in.
+    /// By retirement address, the cents retired beyond what was handed in. The file ends with these only if there are any.
     #[serde(skip)]
-    pub voided: u64,
+    pub voided: BTreeMap<Address, u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ impl SettledState {
     /// Its file, which ends with a checksum.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("plain data always serialises");
+        if !self.voided.is_empty() {
+            bytes = postcard::to_extend(&self.voided, bytes).expect("plain data always serialises");
+        }
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
     }
@@ -57,7 +60,11 @@ impl SettledState {
         if blake3::hash(bytes) != *checksum {
             return None;
         }
-        postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok()
+        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes.strip_prefix(MAGIC)?).ok()?;
+        if !rest.is_empty() {
+            state.voided = postcard::from_bytes(rest).ok()?;
+        }
+        Some(state)
     }
 
     /// How many of each account's blocks are anchored.

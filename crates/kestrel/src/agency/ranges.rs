@@ -57,10 +57,10 @@ pub fn audit(dirs: &[PathBuf], mut after: Option<Hash>, network: &Network) -> Re
         after = Some(summary.closing);
         summaries.push(summary);
     }
-    let (first, RangeSummary { last, closing, money, .. }) = (summaries[0].first, summaries[dirs.len() - 1]);
+    let (first, RangeSummary { last, closing, money, voided, .. }) = (summaries[0].first, summaries[dirs.len() - 1]);
     let postings: usize = summaries.iter().map(|summary| summary.postings).sum();
     print(&format!("Passed: checkpoints {first} to {}, {postings} postings.", last.0))?;
-    print_money(money, summaries.iter().map(|summary| summary.voided).fold(0, u64::saturating_add))?;
+    print_money(money, voided)?;
     dirs.iter().try_for_each(|dir| print_currency(dir))?;
     print("A range has only anchored blocks. A whole export lists the double spends and the debts too.")?;
     print(&format!("Audit the next range with --after {closing}"))?;

@@ -53,8 +53,6 @@ function termsForm() {
  */
 async function dryRun(terms, outcome) {
   const plan = await call("compensation/check", { body: terms });
-  /** @param {Case} it */
-  const row = (it) => [person(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
   const onclick = attempt(outcome, async () => {
     const { saved } = await call("compensation", { body: terms, headers: { "Kestrel-Shown": plan.shown } });
     return saved ? note("good", "yes", t("all-paid")) : note("care", "warning", t("compensation-unsaved"));
@@ -63,11 +61,22 @@ async function dryRun(terms, outcome) {
   if (!plan.payable) action = note("good", "yes", t("nothing-due"));
   else if (plan.over_budget) action = note("bad", "warning", t("needs-budget", { amount: money(plan.spent + plan.cost) }));
   else if (plan.payable > plan.reserve) action = note("bad", "warning", t("short", { amount: money(plan.payable - plan.reserve) }));
+  return [planSummary(plan), action];
+}
+
+/**
+ * For whom a dry run would pay, and whom.
+ * @param {{cases: Case[], payees: {address: string, cents: number}[], forfeits: number, above_caps: number, budget: number, spent: number, cost: number}} plan
+ * @returns {unknown[]}
+ */
+export function planSummary(plan) {
+  /** @param {Case} it */
+  const row = (it) => [person(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
   return [
     plan.cases.length > 0 && table(["account", "inherited#", "cap#", "repaid#", "owed#", "payable#"], plan.cases.map(row)),
+    plan.payees.length > 0 && table(["payee", "amount#"], plan.payees.map(({ address, cents }) => [person(address), money(cents)])),
     plan.forfeits > 0 && h("p", {}, t("forfeits-payable", { amount: money(plan.forfeits) })),
     plan.above_caps > 0 && note("care", "warning", t("above-caps", { above: money(plan.above_caps) })),
     h("p.soft", {}, t("budget-spent", { budget: money(plan.budget), spent: money(plan.spent), cost: money(plan.cost) })),
-    action,
   ];
 }

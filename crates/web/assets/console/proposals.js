@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
 import { payeeTable } from "./cash.js";
+import { planSummary } from "./compensation.js";
 import { pay, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
 import { mintedNote, offerAnyway } from "./mint.js";
@@ -75,7 +76,7 @@ function section(proposal, outcome) {
     Object.assign(options.headers, { "Kestrel-Shown": plan.shown });
     if (plan.stalls) return [payeeTable(plan.stalls), approveButton];
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
-    return [h("b", {}, sums), plan.due && fileSummary(plan), approveButton];
+    return [h("b", {}, sums), plan.due ? fileSummary(plan) : planSummary(plan), approveButton];
   });
   const fileButton = subject === "grants" && h("button", { onclick: attempt(outcome, () => save(`proposal-${id}.csv`, `proposals/${id}`, {}, outcome)) }, t("proposal-file"));
   const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));

@@ -24,7 +24,7 @@ export function writeOff() {
       return note("good", "yes", t("reinstated"));
     });
     const rows = answer.losses.map((loss, index) => [person(loss.send.split(".")[0]), person(loss.payee), ...[loss.lost, loss.written_off, loss.granted_since].map(money), inputs[index]]);
-    const columns = ["write-off-payer", "write-off-payee", "write-off-lost#", "written-off#", "granted-since#", "still-owed"];
+    const columns = ["write-off-payer", "payee", "write-off-lost#", "written-off#", "granted-since#", "still-owed"];
     const form = h("form.stack", { onsubmit }, h("p.soft", {}, t("write-off-means")), table(columns, rows), h("button", {}, t("call-write-off")));
     show(place, card("write-off", t("write-off"), form, outcome));
     place.hidden = false;

@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
-use kestrel_agency::cash_out::{Batch, CashBook, Redemption, SETTLED};
+use kestrel_agency::cash_out::{Batch, CashBook, Payout, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
 use kestrel_lattice::{Address, BlockStore, Lattice};
 use kestrel_node::Device;
@@ -34,6 +34,7 @@ const LARGEST_BATCH: usize = 10_000;
 pub(super) struct Cash {
     book: Mutex<CashBook>,
     originals: Mutex<BTreeSet<u32>>,
+    filing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -231,14 +232,21 @@ pub(super) async fn file(
     Path(number): Path<u32>,
     Json(request): Json<BankFileRequest>,
 ) -> Result<impl IntoResponse, Problem> {
+    // One file's withheld sums count in the next.
+    let _filing = console.cash.filing.lock().await;
     let (batch, payouts) = console.final_batch(number).await?;
     let (tag, stalls) = (batch.tag, console.checked_households(payouts.keys().copied().collect()).await?);
-    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await?;
-    if !lock(&console.cash.originals).remove(&tag) && !request.copy {
+    // Making the file fixes its rows, so a call that is refused must not get that far.
+    let is_original = lock(&console.cash.originals).remove(&tag);
+    if !is_original && !request.copy {
         let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
         return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
     }
-    Ok((CSV, file))
+    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await;
+    if is_original && file.is_err() {
+        lock(&console.cash.originals).insert(tag);
+    }
+    Ok((CSV, file?))
 }
 
 /// Record that the bank has paid a batch
@@ -347,39 +355,33 @@ impl Console {
         }
     }
 
-    /// The cents that must stay in the reserve, for stalls that are held back too.
-    ///
-    /// A kiosk's list may yet bring the record of any account that it enrolled. One that the agency has enrolled with no record is no stall.
+    /// The cents that must stay in the reserve, for stalls that are held back too. The register may be lost, so it has no say.
     pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
         // Until then, all that is final may be from before the upgrade.
         if self.handle.with(|device| device.awaits_write_off()).await? {
             return Ok(0);
         }
         let owed = self.owed().await?;
-        let cents = self.handle.with(move |device| {
-            let is_stall = |it| owed.households.contains_key(&it) || kiosk_of(device.lattice(), &it).is_some();
-            let kept =
-                owed.redemptions.iter().filter(|it| !owed.earlier.contains(&it.received) && is_stall(it.send.account));
-            kept.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add)
-        });
-        Ok(cents.await?)
+        let kept = owed.redemptions.iter().filter(|it| !owed.earlier.contains(&it.received));
+        Ok(kept.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
     }
 
     async fn owed(&self) -> Result<Owed, Problem> {
         self.require_agency()?;
-        let owed = self.with_cash(|device, book| {
+        let withheld = self.office.books(|books, _| books.withheld()).await?;
+        let owed = self.with_cash(move |device, book| {
+            let owed = book.owed(&withheld);
             super::has_history(device)?;
-            if device.awaits_write_off() && book.owed().next().is_some() {
+            if device.awaits_write_off() && !owed.is_empty() {
                 let why = "this node has yet to meet the upgraded ledger, which knows what was handed in before";
                 return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
             }
             let mut flagged = BTreeSet::from_iter(device.standings().flagged());
-            flagged.extend(book.owed().map(|it| it.send.account).filter(|stall| device.is_closed(stall)));
-            let earlier = book.owed().filter(|it| it.may_be_settled(device.lattice())).map(|it| it.received);
-            Ok((Vec::from_iter(book.owed().copied()), flagged, earlier.collect()))
+            flagged.extend(owed.iter().map(|it| it.send.account).filter(|stall| device.is_closed(stall)));
+            let earlier = owed.iter().filter(|it| it.may_be_settled(device.lattice())).map(|it| it.received).collect();
+            Ok((owed, flagged, earlier))
         });
-        let (mut redemptions, flagged, earlier) = owed.await??;
-        redemptions.sort_unstable_by_key(|redemption| redemption.received);
+        let (redemptions, flagged, earlier) = owed.await??;
         let stalls = redemptions.iter().map(|redemption| redemption.send.account).collect();
         Ok(Owed { households: self.checked_households(stalls).await?, redemptions, flagged, earlier })
     }
@@ -397,15 +399,16 @@ impl Console {
         self.office.books(move |books, _| books.stalls(&enrolments, agency)).await
     }
 
-    async fn final_batch(&self, number: u32) -> Result<(Batch, BTreeMap<Address, u64>), Problem> {
+    async fn final_batch(&self, number: u32) -> Result<(Batch, BTreeMap<Address, Payout>), Problem> {
         self.require_agency()?;
+        let withheld = self.office.books(|books, _| books.withheld()).await?;
         let found = self.with_cash(move |device, book| {
             may_export(device)?;
             // Without its whole chain, the node might have only the start of the batch.
             let lattice = device.agency_record()?.lattice;
             let batch = book.batches().iter().find(|batch| batch.number == number && batch.tag != SETTLED);
             let batch = batch.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "there is no such batch"))?;
-            match book.payouts(batch) {
+            match book.payouts(lattice, batch, &withheld) {
                 Some(payouts) if batch.is_final(lattice) && !lattice.is_disputed() => Ok((batch.clone(), payouts)),
                 _ => {
                     Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "that batch is not final yet").code("not-ready"))

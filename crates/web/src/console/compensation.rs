@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Caps, sure_reserve};
 use kestrel_lattice::{BlockId, BlockStore, Lattice, Verdict};
 use kestrel_node::api::{Problem, await_witness};
@@ -39,6 +39,8 @@ pub(super) struct CompensationPlan {
     shown: String,
     /// The 100 closed accounts with the most to pay.
     cases: Vec<CompensationCase>,
+    /// Everybody who would be paid, the largest sum first.
+    payees: Vec<CompensatedPayee>,
     /// All that would be paid, forfeits included.
     payable: u64,
     /// The part of that which pays out forfeits.
@@ -54,6 +56,12 @@ pub(super) struct CompensationPlan {
     over_budget: bool,
     /// The agency's balance, less what it has received that is not final, and what it owes stalls.
     reserve: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CompensatedPayee {
+    address: String,
+    cents: u64,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -155,6 +163,7 @@ pub(super) async fn pay(
     let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
     let _paying = console.paying.lock().await;
     let owed = console.owed_to_stalls().await?;
+    let mut mandate = None;
     loop {
         // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
         let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
@@ -164,6 +173,7 @@ pub(super) async fn pay(
             let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice).saturating_sub(owed));
             if payments == 0 {
                 super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
+                mandate = headers.contains_key(super::shown::HEADER).then(|| Mandate::of(&plan));
             }
             // Running out half way would favour whoever comes first.
             if plan.is_over_budget() {
@@ -173,10 +183,16 @@ pub(super) async fn pay(
                 return Err(Refusal::TooLittle { balance }.into());
             }
             plan.payments.truncate(BATCH);
-            Ok((plan.payments.len(), device.pay_for_others(plan.payments)?))
+            if let Some(mandate) = &mut mandate {
+                let is_covered = mandate.spend(&plan.payments);
+                if !is_covered {
+                    return Err(super::shown::changed());
+                }
+            }
+            Ok((plan.payments.len(), device.pay_for_others(plan.payments)?, mandate))
         });
-        let (count, Some(last)) = turn.await?? else { break };
-        payments += count;
+        let (count, Some(last), rest) = turn.await?? else { break };
+        (payments, mandate) = (payments + count, rest);
         await_witness(saved, last).await;
     }
     Ok(Json(Compensated { payments, saved: console.handle.with(|device| device.unsaved() == 0).await? }))
@@ -221,7 +237,12 @@ impl CompensationPlan {
             let kestrel_agency::compensation::Case { account, inherited, cap, paid, due, payable } = *case;
             CompensationCase { account: account.to_string(), inherited, cap, paid, due, payable }
         });
+        let payees = plan.payees().into_iter();
+        let mut payees =
+            Vec::from_iter(payees.map(|(payee, cents)| CompensatedPayee { address: payee.to_string(), cents }));
+        payees.sort_by_key(|payee| Reverse(payee.cents));
         Self {
+            payees,
             shown: super::shown::digest(&plan.payments),
             cases: cases.collect(),
             payable: plan.total(),

@@ -2,20 +2,23 @@
 //!
 //! A call that needs two people is stored and refused with `proposed`. An approver then makes the same call with the header
 //! `Kestrel-Proposal`, and it runs with the stored body. So what is approved is exactly what was prepared.
+//! It pays what the approver's last dry run showed, or with none, what it would have paid when it was prepared.
 
 use std::sync::Arc;
 
-use axum::body::Body;
-use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::{MatchedPath, Query, Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use kestrel_agency::books::{Call, Member, Role};
 use kestrel_node::api::Problem;
 use serde_json::Value;
 
 use super::grants::LARGEST_FILE;
-use super::{Console, now, refuse};
+use super::{Console, cash_out, compensation, grants, now, refuse, shown};
 
 const LARGEST_JSON: usize = 16 << 10;
 
@@ -106,10 +109,12 @@ pub(super) async fn check(
     match (needs, proposal) {
         (Needs::TwoPeople, None) => return Err(propose(&console, who, call, request).await?),
         (Needs::TwoPeople, Some(id)) => {
-            set_body(
-                &mut request,
-                console.office.books(move |books, _| books.approve(&person, id, &made, now())).await?,
-            );
+            let (body, prepared) =
+                console.office.books(move |books, _| books.approve(&person, id, &made, now())).await?;
+            set_body(&mut request, body);
+            let reviewed = console.reviews.lock().await.get(&(id, who.name.clone())).cloned();
+            let digest = reviewed.unwrap_or_else(|| prepared.parse().unwrap_or(HeaderValue::from_static("")));
+            request.headers_mut().entry(shown::HEADER).or_insert(digest);
         }
         (Needs::DryRun, Some(id)) => {
             set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id, false)).await?);
@@ -119,15 +124,9 @@ pub(super) async fn check(
         }
         _ => {}
     }
-    // An approval pays what this person's last dry run showed.
     let review = proposal.map(|id| (id, who.name.clone()));
-    if let Some(review) = &review
-        && let Some(digest) = console.reviews.lock().await.get(review)
-    {
-        request.headers_mut().entry(super::shown::HEADER).or_insert(digest.clone());
-    }
     let response = next.run(request).await;
-    if let (Some(review), Some(digest)) = (review, response.headers().get(super::shown::HEADER).cloned()) {
+    if let (Some(review), Some(digest)) = (review, response.headers().get(shown::HEADER).cloned()) {
         console.reviews.lock().await.insert(review, digest);
     }
     if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::Approver | Needs::TwoPeople) {
@@ -138,9 +137,10 @@ pub(super) async fn check(
 }
 
 /// Stores the call, and returns the refusal that says so.
-async fn propose(console: &Console, who: Member, call: Call, request: Request) -> Result<Problem, Problem> {
-    let is_file = request.uri().path() == "/v1/grants";
-    let body = axum::body::to_bytes(request.into_body(), if is_file { LARGEST_FILE } else { LARGEST_JSON }).await;
+async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Request) -> Result<Problem, Problem> {
+    let (Parts { uri, headers, .. }, body) = request.into_parts();
+    let is_file = uri.path() == "/v1/grants";
+    let body = axum::body::to_bytes(body, if is_file { LARGEST_FILE } else { LARGEST_JSON }).await;
     let body = body.map_err(|error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
     let body = match call.target.strip_prefix("/v1/households/") {
         Some(address) => console.changes_only(address.parse()?, &body).await?.into(),
@@ -150,10 +150,29 @@ async fn propose(console: &Console, who: Member, call: Call, request: Request) -
         super::mint::check_name(console, &body).await?;
     }
     let summary = if is_file { None } else { Some(summary(&body)?) };
-    let id =
-        console.office.books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), now())).await?;
+    let digest = match headers.get(shown::HEADER) {
+        Some(digest) => Some(digest.clone()),
+        None => digest_now(console, &uri, &body).await,
+    };
+    let digest = digest.and_then(|it| it.to_str().ok().map(str::to_owned)).unwrap_or_default();
+    let id = console
+        .office
+        .books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), &digest, now()))
+        .await?;
     Ok(forbid("nothing is done yet: it waits for an approver, on the console's Staff page", "proposed")
         .number(id.into()))
+}
+
+/// The digest from a dry run of this call, if it has one and that succeeds.
+async fn digest_now(console: &Arc<Console>, uri: &Uri, body: &Bytes) -> Option<HeaderValue> {
+    let console = State(console.clone());
+    let dry_run = match uri.path() {
+        "/v1/grants" => grants::check(console, Query::try_from_uri(uri).ok()?, body.clone()).await.into_response(),
+        "/v1/compensation" => compensation::check(console, Json::from_bytes(body).ok()?).await.into_response(),
+        "/v1/cash-outs" => cash_out::check(console, Json::from_bytes(body).ok()?).await.into_response(),
+        _ => return None,
+    };
+    dry_run.headers().get(shown::HEADER).cloned()
 }
 
 /// The JSON as the approver is shown it. A handler refuses a field that is repeated, so it cannot read anything else.

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use kestrel_agency::PaidGrant;
-use kestrel_agency::books::{Correction, Doubtful, Error, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
+use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,7 @@ pub(super) struct HouseholdDecision {
     /// Whether it is to get grants.
     pay: bool,
     /// The `twin` that the person was shown, or an empty text for none. A decision to pay is refused if it has another by now.
+    /// By default, the first that this node has shown since the last decision.
     twin: Option<String>,
 }
 
@@ -100,7 +101,9 @@ pub(super) async fn list(
     let households = console.office.books(move |books, _| {
         Ok(Households { tally: books.tally()?, found: books.find(&search.find)?, doubtful: books.doubtful()? })
     });
-    Ok(Json(households.await?))
+    let households = households.await?;
+    console.shown_twins.note(households.found.iter().chain(households.doubtful.iter().map(|it| &it.household)));
+    Ok(Json(households))
 }
 
 /// Read a kiosk's list into the register. Reading one again changes nothing
@@ -137,7 +140,12 @@ pub(super) async fn one(
     State(console): State<Arc<Console>>,
     Path(address): Path<String>,
 ) -> Result<Json<HouseholdReport>, Problem> {
-    let address: Address = address.parse()?;
+    let report = report(&console, address.parse()?).await?;
+    console.shown_twins.note(&report.household);
+    Ok(Json(report))
+}
+
+async fn report(console: &Console, address: Address) -> Result<HouseholdReport, Problem> {
     let household = console.checked_households([address].into()).await?.remove(&address);
     let in_books = console.office.books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?)));
     let (mut left_out, catalogue) = in_books.await?;
@@ -168,7 +176,7 @@ pub(super) async fn one(
             left_out,
         })
     });
-    Ok(Json(report.await??))
+    report.await?
 }
 
 /// Correct a household's details, or add an account that no kiosk has recorded
@@ -202,19 +210,16 @@ pub(super) async fn decide(
 ) -> Result<Json<HouseholdReport>, Problem> {
     console.record_closings().await?;
     let address = text.parse()?;
-    let decided = console.office.books(move |books, _| {
-        let twin = books.household(&address)?.and_then(|household| household.twin).unwrap_or_default();
-        if decision.pay && decision.twin.is_some_and(|shown| shown != twin) {
-            return Err(Error::Refused(
-                "twin-changed",
-                "that household now looks like another one: compare them first",
-            ));
-        }
-        books.decide(&address, decision.pay, super::now())
-    });
-    decided.await?;
+    let household = console.office.books(move |books, _| books.household(&address)).await?;
+    let last_shown = household.map(|household| console.shown_twins.decide(household));
+    let shown = decision.twin.or(last_shown).unwrap_or_default();
+    console
+        .office
+        .books(move |books, _| books.decide_as_shown(&address, decision.pay, Some(&shown), super::now()))
+        .await?;
     console.share_twins().await?;
-    one(State(console), Path(text)).await
+    // The answer may be lost, so it does not count as a look at the next twin.
+    Ok(Json(report(&console, address).await?))
 }
 
 /// A file of grants for the register's households

@@ -70,6 +70,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         shelf: periods::Shelf::new(&config.data),
         sessions: staff::Sessions::default(),
         reviews: Mutex::default(),
+        shown_twins: shown::ShownTwins::default(),
         naming: Mutex::default(),
         paying: Arc::default(),
         recorded_closings: Mutex::default(),
@@ -158,6 +159,7 @@ struct Console {
     recorded_closings: Mutex<Option<BTreeMap<Address, Option<Address>>>>,
     /// By proposal and person, the digest of the last dry run. Like a session, it ends with the process.
     reviews: Mutex<BTreeMap<(u32, String), axum::http::HeaderValue>>,
+    shown_twins: shown::ShownTwins,
     spends: Mutex<Option<spends::Kept>>,
 }
 
@@ -253,8 +255,10 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
 impl Console {
     /// What the agency can pay grants from, in cents.
     async fn reserve(&self) -> Result<u64, Problem> {
-        let reserve = self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice())).await?;
-        Ok(reserve.saturating_sub(self.owed_to_stalls().await?))
+        let reserve = || self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice()));
+        // A hand-in or a batch may come between these.
+        let (before, owed, after) = (reserve().await?, self.owed_to_stalls().await?, reserve().await?);
+        Ok(before.min(after).saturating_sub(owed))
     }
 
     fn require_agency(&self) -> Result<(), Problem> {

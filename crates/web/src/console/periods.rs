@@ -14,6 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_agency::audit::Failure;
 use kestrel_agency::audit::files::{self, EVIDENCE, LABELS, PAYMENTS, POSTINGS};
 use kestrel_agency::range::{self, CLOSING, OPENING, RangeSummary};
+use kestrel_lattice::{BlockStore, Lattice, Network};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -51,6 +52,9 @@ struct Period {
     last: u64,
     /// The hash of the last, which an audit prints too.
     hash: String,
+    /// The serial number of the latest new ledger key then. Only a later one can void it.
+    #[serde(default)]
+    handover: Option<u64>,
     /// When it was exported, in seconds since 1970.
     time: u64,
     postings: usize,
@@ -97,6 +101,7 @@ pub(super) async fn export(State(console): State<Arc<Console>>) -> Result<Json<P
 #[utoipa::path(get, path = "/v1/periods/{last}/payments.csv", operation_id = "period_payments", responses(
     (status = 200, description = "With a row of HXL tags", body = String, content_type = "text/csv"),
     (status = 404, description = "No period with files ends at that checkpoint"),
+    (status = 503, description = "This node has not caught up with it"),
 ))]
 pub(super) async fn payments(
     State(console): State<Arc<Console>>,
@@ -110,6 +115,7 @@ pub(super) async fn payments(
 #[utoipa::path(get, path = "/v1/periods/{last}/export.tar", operation_id = "period_files", responses(
     (status = 200, description = "One folder", body = Vec<u8>, content_type = "application/octet-stream"),
     (status = 404, description = "No period with files ends at that checkpoint"),
+    (status = 503, description = "This node has not caught up with it"),
 ))]
 pub(super) async fn archive(
     State(console): State<Arc<Console>>,
@@ -146,25 +152,56 @@ pub(super) async fn delete_files(
     list(State(console)).await
 }
 
+/// What this node knows of a period's last checkpoint.
+#[derive(Clone, Copy, PartialEq)]
+enum Validity {
+    Stands,
+    Voided,
+    /// The node lacks that checkpoint, or the ledger key that signed it.
+    Unknown,
+}
+
+impl Period {
+    fn validity(&self, lattice: &Lattice<impl BlockStore>) -> Validity {
+        let (network, is_reached) = (lattice.network(), self.last <= lattice.last_checkpoint().0);
+        let counted = lattice.checkpoints_numbered(self.last).next();
+        if is_reached && counted.is_some_and(|it| it.hash(network).to_string() == self.hash) {
+            return Validity::Stands;
+        }
+        let may_be_kept = !is_reached && network.is_before_handover(self.last);
+        if handover_serial(network) > self.handover && !may_be_kept { Validity::Voided } else { Validity::Unknown }
+    }
+}
+
+fn handover_serial(network: &Network) -> Option<u64> {
+    Some(network.handover()?.handover.as_ref()?.serial)
+}
+
+async fn judged(console: &Console) -> Result<Vec<(Validity, Period)>, Problem> {
+    let periods = on_disk(console, Shelf::periods).await?.into_iter();
+    Ok(console.handle.with(move |device| periods.map(|it| (it.validity(device.lattice()), it)).collect()).await?)
+}
+
 async fn standing_and_voided(console: &Console) -> Result<(Vec<Period>, Vec<Period>), Problem> {
-    let periods = on_disk(console, Shelf::periods).await?;
-    let parted = console.handle.with(move |device| {
-        let lattice = device.lattice();
-        periods.into_iter().partition(|period| {
-            let counted = lattice.checkpoints_numbered(period.last).next();
-            period.last <= lattice.last_checkpoint().0
-                && counted.is_some_and(|it| it.hash(lattice.network()).to_string() == period.hash)
-        })
-    });
-    Ok(parted.await?)
+    let (mut standing, mut voided) = (Vec::new(), Vec::new());
+    for (validity, period) in judged(console).await? {
+        if validity == Validity::Voided { voided.push(period) } else { standing.push(period) }
+    }
+    Ok((standing, voided))
 }
 
 /// The folder of a period that stands, and has its files.
 async fn offered(console: &Console, last: u64) -> Result<PathBuf, Problem> {
-    if standing_and_voided(console).await?.1.iter().any(|period| period.last == last) {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "a new ledger key has voided that period: export the next"));
+    match judged(console).await?.iter().find(|(_, period)| period.last == last) {
+        Some((Validity::Voided, _)) => {
+            Err(Problem::new(StatusCode::NOT_FOUND, "a new ledger key has voided that period: export the next"))
+        }
+        Some((Validity::Unknown, _)) => {
+            let why = "this node has not caught up with that period yet";
+            Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"))
+        }
+        _ => console.shelf.with_files(last),
     }
-    console.shelf.with_files(last)
 }
 
 async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
@@ -181,6 +218,7 @@ async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
     })
     .await?;
 
+    let handover = console.handle.with(|device| handover_serial(device.lattice().network())).await?;
     let (after, mut evidence) = (request.after.0, console.start_range(request).await?);
     loop {
         let part;
@@ -194,7 +232,7 @@ async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
     on_disk(console, move |shelf| {
         file.sync_all()?;
         let progress = |done, total| shelf.report("writing", done, total);
-        shelf.keep(&draft, range::export(&draft, previous.as_deref(), &network, &labels, &progress)?)
+        shelf.keep(&draft, range::export(&draft, previous.as_deref(), &network, &labels, &progress)?, handover)
     })
     .await
 }
@@ -231,10 +269,10 @@ impl Shelf {
         Ok(periods)
     }
 
-    fn keep(&self, draft: &FilePath, summary: RangeSummary) -> Result<(), Failure> {
+    fn keep(&self, draft: &FilePath, summary: RangeSummary, handover: Option<u64>) -> Result<(), Failure> {
         let RangeSummary { first, last: (last, hash), postings, money, .. } = summary;
         let (hash, money) = (hash.to_string(), money.into());
-        let period = Period { first, last, hash, time: now(), postings, money, has_files: true };
+        let period = Period { first, last, hash, handover, time: now(), postings, money, has_files: true };
         let mut file = files::create(draft, SUMMARY)?;
         file.write_all(&serde_json::to_vec(&period).map_err(io::Error::from)?)?;
         file.sync_all()?;

@@ -1,5 +1,6 @@
 //! Works out what paying a file would do, and signs nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -134,11 +135,12 @@ impl Judge {
             grants.sort_unstable_by_key(|grant| (grant.to, grant.line));
             (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
         });
-        let (payees, grants) = by_account.await?;
+        let (payees, grants): (BTreeMap<_, _>, _) = by_account.await?;
         let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
         let round = Round {
             programme,
             confirmed,
+            is_screened: held_back.keys().chain(twins.keys()).any(|account| payees.contains_key(account)),
             payees,
             held_back,
             twins,
@@ -151,15 +153,13 @@ impl Judge {
     }
 
     async fn has_lost_records(&self, console: &Console, is_from_register: bool) -> Result<bool, Problem> {
-        let (round, series) = (self.round.clone(), self.round.programme.series());
-        let paid =
-            console.handle.with(move |device| record(device).map(|record| Vec::from_iter(record.payees(&series))));
-        let mut paid = paid.await??;
-        let has_lost = console.office.books(move |books, _| {
-            paid.retain(|payee| is_from_register || !round.payees.contains_key(payee));
-            books.have_lost_any(&round.programme, paid, is_from_register)
+        let (round, programme) = (self.round.clone(), self.round.programme.clone());
+        let on_chain = console.handle.with(move |device| {
+            record(device).map(|it| (Vec::from_iter(it.payees(&round.programme.series())), round.was_screened(&it)))
         });
-        has_lost.await
+        let (paid, was_screened) = on_chain.await??;
+        let needs_register = is_from_register || was_screened;
+        console.office.books(move |books, _| books.have_lost_any(&programme, paid, needs_register)).await
     }
 
     /// The next rows, each with what `read` makes of its outcome.

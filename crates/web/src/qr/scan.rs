@@ -64,7 +64,9 @@ pub(super) async fn scan(
 }
 
 fn ask_child(pixels: &[u8], width: usize) -> io::Result<String> {
-    let mut command = Command::new(std::env::current_exe()?);
+    // On Linux this is the running program even after an update has replaced its file.
+    let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
     command.args([COMMAND, &width.to_string()]).env_clear();
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
     child.stdin.take().expect("it was piped").write_all(pixels)?;

@@ -1,0 +1,113 @@
+//! Cashing out after a new ledger key has voided payments that were retired.
+
+use kestrel_agency::books::{Books, Details, FILE};
+use kestrel_lattice::{Checkpoint, Handover, SecretKey, Successor};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const STALL: usize = 1;
+
+/// The stall hands in 30 cents, which batch 1 retires. Under a new key, its payment of `cents` to `payee` has that place.
+fn town_with_rival(payee: usize, cents: u64) -> Town {
+    let mut town = Town::new(&[1000, 100]);
+    let (network, fork) = (town.fixture.network.clone(), town.heads[STALL]);
+    let send = town.pay(STALL, 0, 30);
+    retire(&mut town, &Redemption { send, amount: 30.try_into().unwrap(), ordinal: send.seq, received: 0 }, 1);
+    town.heads[STALL] = fork;
+    town.pay(STALL, payee, cents);
+
+    let ((after, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 2 };
+    let handover = Some(Handover::sign(&network, &town.keys[0], 1, successor).into());
+    town.lattice
+        .insert_checkpoint(&Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) });
+    town.lattice.update();
+    anchor(&mut town);
+    town
+}
+
+/// Anchors every head, under the new key.
+fn anchor(town: &mut Town) {
+    let ((last, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
+    let mut heads = Vec::from_iter(town.heads.iter().copied().filter(|head| !town.lattice.is_anchored(town.at(head))));
+    heads.sort();
+    town.lattice.insert_checkpoint(&Checkpoint::sign(&town.fixture.network, &key, last + 1, prev, heads));
+    town.lattice.update();
+}
+
+#[test]
+fn a_stall_gets_in_cash_just_what_it_has_finally_handed_in() {
+    for seed in 0..60 {
+        let (rng, folder) = (&mut ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let (payee, rival) = (rng.random_range(0..2) * 2, rng.random_range(1..6) * 10);
+        let (mut town, mut books) = (town_with_rival(payee, rival), Books::open(&folder.path().join(FILE)).unwrap());
+        let (stall, agency) = (town.heads[STALL].account, town.heads[0].account);
+        books
+            .correct(&stall, Details { name: "Stall".into(), bank: "1".into(), ..Details::default() }, (agency, 0))
+            .unwrap();
+        let households = books.stalls(&[(stall, None)].into(), agency).unwrap();
+        books.record_batch(1, &[households[&stall].clone()]).unwrap();
+
+        let (mut handed_in, was_paid) = (if payee == 0 { rival } else { 0 }, rng.random_bool(0.5));
+        let (mut cash, mut unfiled) = if was_paid { (30, vec![]) } else { (0, vec![1]) };
+        let steps = Vec::from_iter((0..8).map(|_| rng.random_range(0..3)));
+        for (step, tag) in [&steps[..], &[2; 9], &[1, 2]].concat().into_iter().zip(2..) {
+            let (book, withheld) = (CashBook::whole(&town.lattice), books.withheld().unwrap());
+            match step {
+                0 => {
+                    let cents = rng.random_range(1..5) * 10;
+                    town.pay(STALL, 0, cents);
+                    handed_in += cents;
+                }
+                1 if !book.owed(&withheld).is_empty() => {
+                    books.record_batch(tag, &[households[&stall].clone()]).unwrap();
+                    book.owed(&withheld).iter().for_each(|redemption| _ = retire(&mut town, redemption, tag));
+                    unfiled.push(tag);
+                }
+                2 if !unfiled.is_empty() => {
+                    let tag = unfiled.remove(rng.random_range(0..unfiled.len()));
+                    let batch = book.batches().iter().find(|batch| batch.tag == tag).unwrap();
+                    let payouts = book.payouts(&town.lattice, batch, &withheld).unwrap();
+                    let file = String::from_utf8(books.bank_file(batch, &payouts, &households).unwrap()).unwrap();
+                    for row in file.lines().skip(1) {
+                        cash += row.split(',').nth(3).unwrap().replace('.', "").parse::<u64>().unwrap();
+                        assert!(cash <= handed_in, "seed {seed}");
+                    }
+                }
+                _ => continue,
+            }
+            anchor(&mut town);
+        }
+        assert_eq!(cash, handed_in.max(if was_paid { 30 } else { 0 }), "seed {seed}");
+        let last = town.lattice.last_checkpoint().0;
+        crate::ranges::assert_agreement(&town, 3..=last);
+    }
+}
+
+#[test]
+fn a_new_ledger_key_excuses_no_retirement_beyond_what_the_agency_has_claimed() {
+    for (stall, cents, is_founded) in [(STALL, 10_u64, true), (STALL, 11, false), (2, 1, false)] {
+        let mut town = town_with_rival(0, 10);
+        let (send, amount) = (town.heads[stall], cents.try_into().unwrap());
+        let batch = retire(&mut town, &Redemption { send, amount, ordinal: 77, received: 0 }, 2);
+        anchor(&mut town);
+        let unfounded = CashBook::whole(&town.lattice).first_unfounded(&town.lattice);
+        assert_eq!(unfounded, if is_founded { None } else { Some(batch.seq) });
+    }
+}
+
+/// A voided send may be on no disk, so an invented one looks the same. See journal/voided-cash-outs.md.
+#[test]
+#[should_panic(expected = "the audit only warns")]
+fn nor_does_it_excuse_the_retirement_of_an_invented_claim() {
+    let mut town = town_with_rival(0, 30);
+    let send = BlockId { seq: 9, ..town.heads[2] };
+    town.sign(0, Body::Receive { source: send });
+    retire(&mut town, &Redemption { send, amount: 5.try_into().unwrap(), ordinal: 9, received: 0 }, 2);
+    anchor(&mut town);
+    let book = CashBook::whole(&town.lattice);
+    assert_eq!(book.voided(), 5);
+    assert!(book.first_unfounded(&town.lattice).is_some(), "the audit only warns");
+}
