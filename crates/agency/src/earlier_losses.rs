@@ -55,21 +55,24 @@ impl<S: BlockStore> Trail<'_, S> {
     /// Passes on what an account has spent, and returns what it has kept if that had to be listed.
     fn read_holder(&mut self, account: Acct) -> u64 {
         let lattice = self.lattice;
-        // A claim that is open can only change which loss a send is charged to.
-        let is_short = |at| self.shortfall(at) > 0;
-        let has_short_send = lattice.winners(account).iter_from(0).any(is_short);
-        if lattice.is_forked(account) || has_short_send && lattice.unsettled_receives(account).next().is_some() {
+        if lattice.is_forked(account) {
             return 0;
         }
         let (mut held, mut has_other_losses, mut is_decided) = (0u64, false, true);
         let mut claimed = BTreeSet::new();
         for at in lattice.winners(account).iter_from(0) {
             let (status, record) = (lattice.status(at), lattice.record(at));
-            if status.verdict == Verdict::Applied || !status.is_final && !has_short_send {
+            if !status.is_final {
+                // That version listed nothing for an account until its rejected sends were final. It ignored those that wait.
+                if status.verdict == Verdict::Unfunded {
+                    return 0;
+                }
+                // It charged no loss to a send that was forced past an open claim.
+                has_other_losses = true;
                 continue;
             }
-            if !status.is_final {
-                return 0;
+            if status.verdict == Verdict::Applied {
+                continue;
             }
             if let LocalBody::Send { to, .. } = record.body {
                 let spent = held.min(self.shortfall(at).saturating_sub(lattice.forfeited(at)));

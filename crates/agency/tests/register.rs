@@ -201,3 +201,16 @@ fn reversing_an_exclusion_covers_only_the_twin_that_is_shown() {
     });
     assert_eq!(statuses, [Status::Excluded, Status::Doubtful, Status::Ok]);
 }
+
+#[test]
+fn a_twins_twin_and_a_twin_that_is_closed_count_as_the_same_household() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let records = [(1, "A|1234||"), (2, "B|1234|0712345678|"), (3, "C||0712345678|")];
+    books.import(&list(9, records.map(|(account, text)| (account, household(text)))), false).unwrap();
+    for closings in [vec![], vec![(address(2), None)], vec![(address(2), Some(address(7)))]] {
+        books.set_closings(&closings.into_iter().collect()).unwrap();
+        let twins = books.twins().unwrap().remove(&address(1)).unwrap();
+        assert!(twins.contains(&address(2)) && twins.contains(&address(3)), "{twins:?}");
+    }
+}

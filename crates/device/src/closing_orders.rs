@@ -18,7 +18,7 @@ use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
 use crate::{Context, Device, Message, Offence};
 
 const FILE: &str = "closing-instructions.log";
-/// Up to folder format 9, orders had no terms. This file is only read.
+/// Up to folder format 9, orders had no terms. Nothing is added to this file.
 const FILE_WITHOUT_TERMS: &str = "closing-orders.log";
 /// An order lapses after so many checkpoints, which is a week for a busy ledger.
 const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
@@ -100,13 +100,14 @@ struct Link {
 
 impl ClosingOrders {
     pub fn open(disk: &mut impl Disk) -> Result<Self, Error> {
-        let earlier = RecordLog::read(disk, FILE_WITHOUT_TERMS)?;
-        let earlier = earlier.sound.into_iter().chain(earlier.after_damage.unwrap_or_default());
-        let earlier = earlier.map(|(account, order)| ClosingInstruction::without_terms(account, order));
-        let stored = RecordLog::read::<ClosingInstruction>(disk, FILE)?;
-        let all = earlier.chain(stored.sound).chain(stored.after_damage.unwrap_or_default());
+        let (trusted, is_damaged) = read(disk)?;
+        if is_damaged {
+            tracing::error!(
+                "the log of closing orders is damaged: give again each order that the list of closings lacks"
+            );
+        }
         let mut orders = Self::default();
-        all.for_each(|order| orders.keep(order));
+        trusted.into_iter().for_each(|order| orders.keep(order));
         Ok(orders)
     }
 
@@ -314,7 +315,27 @@ impl Link {
     }
 }
 
+/// The stored orders, and whether any is damaged. That one may have corrected any before it, so those are left out too.
+fn read(disk: &mut impl Disk) -> Result<(Vec<ClosingInstruction>, bool), Error> {
+    let stored = RecordLog::read(disk, FILE)?;
+    if let Some(later) = stored.after_damage {
+        return Ok((later, true));
+    }
+    let earlier = RecordLog::read(disk, FILE_WITHOUT_TERMS)?;
+    let is_damaged = earlier.after_damage.is_some();
+    let earlier = earlier.after_damage.unwrap_or(earlier.sound).into_iter();
+    let earlier = earlier.map(|(account, order)| ClosingInstruction::without_terms(account, order));
+    Ok((earlier.chain(stored.sound).collect(), is_damaged))
+}
+
 fn save<D: Disk>(cx: &mut Context<D>, orders: &[ClosingInstruction]) -> Result<(), ClosingRefusal> {
+    // Opening a damaged log would cut off the later orders, and so bring back those that they have corrected.
+    let stored = RecordLog::read::<ClosingInstruction>(&mut cx.disk, FILE).map_err(|_| ClosingRefusal::StorageFull)?;
+    if let Some(later) = stored.after_damage {
+        cx.disk.remove(FILE_WITHOUT_TERMS);
+        let mut file = RecordLog::open_damaged(&mut cx.disk, FILE.into()).map_err(|_| ClosingRefusal::StorageFull)?;
+        file.replace(&mut cx.disk, &later).map_err(|_| ClosingRefusal::StorageFull)?;
+    }
     let opened = RecordLog::open::<ClosingInstruction>(&mut cx.disk, FILE.into());
     let (mut file, _) = opened.map_err(|_| ClosingRefusal::StorageFull)?;
     file.append(orders).map_err(|_| ClosingRefusal::StorageFull)?;

@@ -361,6 +361,42 @@ fn a_repeated_backup_mends_an_old_entry_that_has_rotted() {
 }
 
 #[test]
+fn a_repeated_backup_mends_a_flipped_bit_in_the_format_or_the_schema() {
+    let (mut economy, saved) = (Economy::new(1), tempfile::tempdir().unwrap());
+    let network = economy.fixture.network.clone();
+    let mut source = in_memory(&network);
+    let process = settle(&mut economy, &mut source);
+    back_up(&mut source, saved.path()).unwrap();
+    let sound = fs::read(saved.path().join("ledger.sqlite")).unwrap();
+    let find = |text: &str| sound.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+    let in_schema = ["handover   BLOB", "entry  BLOB", "zeroblob(32)", "+ NEW.change", "subject TEXT"].map(find);
+    // SQLite's own format ends at byte 47, and ours is bytes 60 to 63.
+    for (at, bit) in [47, 60, 63].into_iter().chain(in_schema).flat_map(|at| [2, 4, 0x80].map(|bit| (at, bit))) {
+        let (mut rotten, saved) = (sound.clone(), tempfile::tempdir().unwrap());
+        rotten[at] ^= bit;
+        fs::write(saved.path().join("ledger.sqlite"), rotten).unwrap();
+        if at == 63 {
+            assert!(matches!(back_up(&mut in_memory(&network), saved.path()), Err(DatabaseError::Newer(..))));
+        }
+        assert_eq!(back_up(&mut source, saved.path()), source.tip(), "bit {bit} of byte {at}");
+        audit(&mut Sqlite::in_folder(saved.path()).unwrap(), &process.lattice);
+    }
+}
+
+#[test]
+fn a_ledger_starts_though_its_mirror_can_be_neither_opened_nor_made() {
+    let (root, mut economy) = (tempfile::tempdir().unwrap(), Economy::new(2));
+    let (dir, network) = (root.path().join("main"), economy.fixture.network.clone());
+    create(&dir, &network).unwrap();
+    fs::create_dir_all(root.path().join("unreadable/ledger.sqlite")).unwrap();
+    fs::write(root.path().join("file"), []).unwrap();
+    for mirror in ["unreadable", "file/mirror"] {
+        let process = settle(&mut economy, &mut *open(&dir, Some(&root.path().join(mirror)), &network).unwrap());
+        audit(&mut Sqlite::in_folder(&dir).unwrap(), &process.lattice);
+    }
+}
+
+#[test]
 fn a_backup_of_a_range_reads_only_that_and_leaves_no_gap() {
     let mut economy = Economy::new(1);
     let (mut source, saved) = (in_memory(&economy.fixture.network), tempfile::tempdir().unwrap());

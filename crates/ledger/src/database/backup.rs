@@ -5,7 +5,7 @@ use std::path::Path;
 
 use kestrel_lattice::Address;
 
-use super::folder::{open_copy, replace_copy, require_key};
+use super::folder::{open_copy, open_if_mislabelled, replace_copy, require_key};
 use super::notes::{awaited_version, gateways, merge, rewrite};
 use super::{Database, DatabaseError, Note, Notes, Postgres, Replication, Sqlite, Tip};
 
@@ -27,10 +27,15 @@ pub fn back_up_range(
     progress: &dyn Fn(u64, u64),
 ) -> Result<Tip, DatabaseError> {
     let mut rotten_tip = 0;
-    let mut backup = match open_copy(dir, database.network()) {
+    let mislabelled = open_if_mislabelled(dir, database.network());
+    let opened = match mislabelled {
+        Some(_) => Err(DatabaseError::Corrupt("its format or its schema is not this release's".into())),
+        None => open_copy(dir, database.network()),
+    };
+    let mut backup = match opened {
         Ok(backup) => backup,
         Err(error @ DatabaseError::Corrupt(_)) => {
-            let (notes, last) = salvage(database, dir)?;
+            let (notes, last) = salvage(database, mislabelled.or_else(|| Sqlite::in_folder(dir).ok()), dir)?;
             rotten_tip = last;
             replace_copy(dir, error, database.network(), &notes)?
         }
@@ -61,8 +66,8 @@ pub fn back_up_range(
 
 /// The notes and the last number of a backup whose last entry is corrupt. It is an error if `database` does not continue what is left of it.
 /// One that does not open may have had any number.
-fn salvage(database: &mut dyn Database, dir: &Path) -> Result<(Notes, u64), DatabaseError> {
-    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok((Notes::new(), u64::MAX)) };
+fn salvage(database: &mut dyn Database, corrupt: Option<Sqlite>, dir: &Path) -> Result<(Notes, u64), DatabaseError> {
+    let Some(mut corrupt) = corrupt else { return Ok((Notes::new(), u64::MAX)) };
     corrupt.assume_keys_of(database.network());
     require_key(&corrupt, database.network(), dir)?;
     let end = database.tip()?.number;

@@ -21,7 +21,8 @@ pub fn create(dir: &Path, network: &Network) -> Result<(), DatabaseError> {
 
 /// Opens the ledger in a folder in order to run it.
 ///
-/// With a mirror, one copy that is missing, unreadable or old is rebuilt from the other.
+/// With a mirror, one copy that is missing, unreadable or old is rebuilt from the other. If the mirror's disk has failed, it
+/// runs without.
 pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<dyn Database + Send>, DatabaseError> {
     let Some(mirror_dir) = mirror else {
         let database = open_copy(dir, network)?;
@@ -35,8 +36,17 @@ pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<
         (Ok(main), Ok(mirror)) => (main, mirror),
         (Ok(mut main), Err(error)) => {
             let notes = main.notes()?;
-            let mirror = replace_copy(mirror_dir, error, main.network(), &notes)?;
-            (main, mirror)
+            match replace_copy(mirror_dir, error, main.network(), &notes) {
+                // The notaries have every entry too, and know if this copy is old.
+                Err(DatabaseError::Failed(why)) => {
+                    tracing::error!(
+                        "the mirror in {} cannot be used ({why}): mend it, and restart",
+                        mirror_dir.display()
+                    );
+                    return Ok(Box::new(main));
+                }
+                mirror => (main, mirror?),
+            }
         }
         (Err(error), Ok(mut mirror)) => {
             let notes = mirror.notes()?;
@@ -59,6 +69,12 @@ pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<
 pub(super) fn require_key(database: &Sqlite, network: &Network, dir: &Path) -> Result<(), DatabaseError> {
     let is_same = database.network().ledger() == network.ledger();
     if is_same { Ok(()) } else { Err(DatabaseError::OtherKey(dir.display().to_string())) }
+}
+
+/// A backup whose format number or schema has rotted, which makes it look like another release's. Those differ in both, or else
+/// only in the number, and then have entries that the caller must compare with its own.
+pub(super) fn open_if_mislabelled(dir: &Path, network: &Network) -> Option<Sqlite> {
+    Sqlite::open_if_mislabelled(&dir.join(FILE), network)
 }
 
 impl Sqlite {

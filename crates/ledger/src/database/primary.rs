@@ -58,6 +58,7 @@ impl Servers {
                 Host::Unix(path) => one.host_path(path),
             };
             all.get_ports().get(index).or(all.get_ports().first()).map(|port| one.port(*port));
+            all.get_hostaddrs().get(index).map(|address| one.hostaddr(*address));
             all.get_user().map(|user| one.user(user));
             // A password in the environment does not show in a list of processes.
             let password = all.get_password().map(Vec::from).or(std::env::var("PGPASSWORD").ok().map(Vec::from));

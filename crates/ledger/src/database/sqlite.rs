@@ -79,6 +79,28 @@ impl Sqlite {
         Ok(Self { connection, network })
     }
 
+    /// Opens it as this network's, if either its format or its schema is not this release's, but not both.
+    pub(super) fn open_if_mislabelled(file: &Path, network: &Network) -> Option<Self> {
+        let connection =
+            Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE).ok()?;
+        let has_log = Path::new(&format!("{}-wal", file.display())).exists();
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_log).ok()?;
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0)).unwrap_or(0);
+        let has_schema = match schema(&connection) {
+            Ok(found) => found == schema(&Self::create(":memory:".as_ref(), network).ok()?.connection).ok()?,
+            Err(error) if matches!(error.sqlite_error_code(), None | Some(ErrorCode::Unknown)) => false,
+            Err(_) => return None,
+        };
+        if has_schema == (OLDEST_FORMAT..=FORMAT).contains(&format) {
+            return None;
+        }
+        let handover: Vec<u8> = connection
+            .query_row("SELECT handover FROM network", [], |row| row.get(0))
+            .unwrap_or(encode_handover(network));
+        let network = decode_network(network.agency().0, network.ledger_for(0).0, &handover).ok()?;
+        Some(Self { connection, network })
+    }
+
     /// Reads it from now on as a database of this network, whichever agency and first ledger key it names.
     pub(super) fn assume_keys_of(&mut self, network: &Network) {
         self.network = network.with_handover(self.network.handover());
@@ -248,6 +270,11 @@ pub(crate) fn sync_write_ahead_log(connection: &Connection) -> std::io::Result<(
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }
+}
+
+fn schema(connection: &Connection) -> rusqlite::Result<Vec<String>> {
+    let mut select = connection.prepare("SELECT sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY name")?;
+    select.query_map([], |row| row.get(0))?.collect()
 }
 
 /// Starts a transaction, in which a database of an earlier format is relabelled.
