@@ -12,5 +12,4 @@
 
 A period's archive now opens its files first, and breaks off on an error. That lead was only read, and has no test.
 
-**Cost.** After a handover, a crooked agency's retirement gets a warning and not a failure. The voided checkpoint that would tell the two apart may be on no side.
-A whole audit still fails money that is retired twice, and a range only warns of it.
+[Voided cash-outs](voided-cash-outs.md) has what an audit can tell after a handover.

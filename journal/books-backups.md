@@ -9,8 +9,8 @@ The first try used a POST that needed only the token, which `one_person_mints_an
 
 **A second independent test** flipped a bit in a name, which the backup copied, and put back a disk that lacked only changes in place. The check now reads every text, and derives every household again.
 Bank accounts, corrections and decisions have a second copy in an index, which `integrity_check` compares, since the bundled SQLite has no page checksums. A trigger gives each change in place a random id that a backup must find.
-A flip that leaves valid text in the log, a round's rows or a waiting proposal is still not noticed.
+The log, rounds, proposals and kiosks have such a copy too, and the schema is compared with a new one. An approval and each report first check the tables that they read.
 
 **Tests.** `agency/tests/backups.rs`, the reported cases, and `regressions/books_disks.py`, which kills the node or the command at each sync of a backup and of a restore.
 
-**Cost.** Each backup also uploads and decrypts the last one, and reads every row. The records take twice their room. Neither was measured.
+**Cost.** Each backup also uploads and decrypts the last one, and reads every row. All rows take twice their room. Neither was measured.

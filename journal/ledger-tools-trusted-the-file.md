@@ -25,6 +25,6 @@
 **Found by** a third test of the operator's tools. `--through` still shortened a backup that had lost its last page. A flipped bit in the network's keys made a backup "another network's" for good.
 
 **Fix.** A backup that does not open is replaced by a whole one. A database with other keys, whose first entry this network's ledger has signed, is damaged.
-A flip in the format number or the schema still fails the backup with an error, since that looks like another release's file.
+So is one whose format number or schema differs, but not both. It is set aside, unless its entries can be read and the database does not continue them.
 
-**Tests.** `ranged_backup_shortens_one_that_has_lost_its_last_page` and `backup_with_a_rotten_key_is_never_set_aside`. It costs nothing.
+**Tests.** `a_repeated_backup_mends_a_flipped_bit_in_the_format_or_the_schema`, `ranged_backup_shortens_one_that_has_lost_its_last_page` and `backup_with_a_rotten_key_is_never_set_aside`. It costs nothing.

@@ -26,5 +26,5 @@ The agency could instead have paid each held sum directly. That would spare a so
 - The upgrade still clears an account whose double spends are all written off. An honest restored phone has the same blocks, and a flag for a debt that cannot be repaid would never end. The list names each payer, so the agency can close the account or reinstate the loss.
 
 ## An earlier export that leaves a loss out
-The audit's lower bound was zero for any victim with an open claim. The earlier version's source shows that such a claim matters only if the victim also has a short send, so the bound now covers all others
-(`an_earlier_versions_losses_must_list_a_victim_who_awaits…`). The rest still needs that version's whole tracing. Such a loss is now listed by `kestrel write-off`, or is a debt.
+The audit's lower bound was zero for any victim with an open claim. The earlier version's source shows that it ignored a send that waits, and charged a forced one at most its shortfall.
+The bound now does the same (two `an_earlier_versions_losses_must_list_a_victim…`). It is zero only while one of the victim's rejected sends is not final, when that version listed nothing either.

@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
 """Damaged backups of the ledger, and what a restore from one brings back."""
 
+import itertools
+import os
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -42,6 +45,53 @@ def backup_with_a_rotten_key_is_never_set_aside(binary: Path, trigger: bool) -> 
     """One bit flips: with the trigger in the network's keys, which end the second page, and else in its first byte."""
     at = 8180 if trigger else 4096
     return backup_after_damage(binary, lambda content: content[:at] + bytes([content[at] ^ 1]) + content[at + 1 :])
+
+
+@case
+def killed_or_misdirected_backup_or_restore_loses_the_ledger(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A backup and a restore die at each sync in turn, into an earlier copy and into a new folder. The earlier copy must
+    still restore, and the command must then finish. Each is also given a missing, an empty, an older and another
+    network's source. In the control nothing dies."""
+    with Programme(binary) as office:
+        shim, fuse, target, kills = office.dir / "die.so", office.dir / "fuse", office.dir / "target", 0
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).parent / "rigs/die_at_sync.c"], check=True)
+        for name in ("earlier", "later"):
+            office.enrol(name)
+            known_at_agency(office, name)
+            office.ok("backup", name, "--data", "ledger")
+        office.stop("ledger")
+
+        def restored(backup: str) -> str:
+            shutil.rmtree(office.dir / "trial", ignore_errors=True)
+            office.ok("restore", backup, "--data", "trial")
+            return office.ok("postings", "--data", "trial")
+
+        def commands(source: str) -> list[list[str]]:
+            return [["backup", "target", "--data", source], ["restore", source, "--data", "target"]]
+
+        earlier, later = restored("earlier"), restored("later")
+        for command, has_copy in itertools.product(commands("later"), (True, False)):
+            for syncs in itertools.count(1):
+                shutil.rmtree(target, ignore_errors=True)
+                if has_copy:
+                    shutil.copytree(office.dir / "earlier", target)
+                fuse.write_bytes(b"x" * syncs * trigger)
+                doomed = os.environ | {"LD_PRELOAD": str(shim)}
+                run = subprocess.run([office.binary, *command], cwd=office.dir, env=doomed, capture_output=True)
+                is_kept = not has_copy or restored("target").startswith(earlier)
+                again = office.run(*command)
+                if not is_kept or again.returncode or restored("target") != later:
+                    return False, f"{command[0]} died at sync {syncs}, and lost something: {again.stderr}"
+                if run.returncode == 0:
+                    break
+                kills += 1
+
+        office.ok("create-network", "other")
+        office.ok("create-ledger", "--network", "network.json", "--data", "empty")
+        for command in (it for source in ("missing", "empty", "earlier", "other/ledger") for it in commands(source)):
+            if office.run(*command).returncode == 0 or restored("target") != later:
+                return False, f"{command} was not refused, or lost something"
+        return kills >= 12 * trigger and earlier != later, f"the copies outlasted {kills} kills"
 
 
 @case

@@ -12,7 +12,7 @@ int fsync(int file) {
     struct stat synced, fuse;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && !fstat(file, &synced) && !stat("fuse", &fuse) && fuse.st_size > 0) {
-        int counts = S_ISDIR(synced.st_mode) || strstr(path, "office") || strstr(path, ".books");
+        int counts = S_ISDIR(synced.st_mode) || strstr(path, "office") || strstr(path, ".books") || strstr(path, "ledger.sqlite");
         if (counts && !truncate("fuse", fuse.st_size - 1) && fuse.st_size == 1) raise(SIGKILL);
     }
     return syscall(SYS_fsync, file);

@@ -158,7 +158,8 @@ fn a_flipped_bit_in_any_text_is_never_backed_up() {
     let sound = fs::read(node.path()).unwrap();
     let texts = "Zubaida|77001122|Household 2|Officer|mints|its body|its summary|its digest|ref-17|a-fault|winter|5,9-12|Hillside";
     for text in texts.split('|').chain(["viewer", "last_list"]) {
-        let places = Vec::from_iter((0..sound.len()).filter(|at| sound[*at..].starts_with(text.as_bytes())));
+        // The free space of the first page has leftovers of the schema.
+        let places = Vec::from_iter((4096..sound.len()).filter(|at| sound[*at..].starts_with(text.as_bytes())));
         assert!(!places.is_empty());
         for (at, bit) in places.into_iter().flat_map(|at| [(at, 1), (at, 0x80)]) {
             fs::write(node.path(), [&sound[..at], &[sound[at] ^ bit], &sound[at + 1..]].concat()).unwrap();

@@ -204,3 +204,15 @@ impl From<tokio_postgres::Error> for DatabaseError {
 fn describe(error: &dyn Error) -> String {
     error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_server_keeps_its_own_address() {
+        let Servers(servers) = Servers::parse("host=one,two hostaddr=127.0.0.2,127.0.0.3").unwrap();
+        let addresses = Vec::from_iter(servers.iter().map(|server| format!("{:?}", server.get_hostaddrs())));
+        assert_eq!(addresses, ["[127.0.0.2]", "[127.0.0.3]"]);
+    }
+}
