@@ -305,6 +305,9 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A household was paid twice after a fork or lost books](household-paid-twice.md) |
 | | [A kiosk on an empty disk enrolled past its quota](kiosk-forgot-its-count.md) |
 | | [A backup replaced the only copy of the books](books-backups.md) |
+| | [Lost books paid a duplicate, and spent a stall's cash](after-lost-books.md) |
+| | [A voided cash-out left the wrong sum owed](voided-cash-outs.md) |
+| | [A service stopped scanning or starting, and the reports' other leads](services-and-leads.md) |
 | | [Bounds on memory changed the till's answers](bounds-of-the-till.md) |
 | | [A QR code has no second round](codes-with-no-second-round.md) |
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |

@@ -11,17 +11,17 @@ These are the other two. Causes were read in the code. The open ones are expecte
 | A truthful "Yes" and late tags paid 90.00 for 60.00, and `kestrel debts` offered both repayments. | The answer repays the loser that was retried. The tags then show that the other is unpaid. | [Fixed](spare-payments.md) |
 | The second half of a sale discharged the first. | `has_room_for_one` took an unknown amount for no room. | Fixed: the owner is asked |
 | Retired notaries' folders passed for a quorum. | Any roster that was ever recorded counts. | Open |
-| After lost books, one file paid a duplicate. | The check for lost records ignores paid accounts that are in the file. | Open |
-| After lost books, grants spent a stall's cash. | The reserve covers only accounts that a kiosk enrolled or the register has. | Open |
+| After lost books, one file paid a duplicate. | The check for lost records ignores paid accounts that are in the file. | [Fixed](after-lost-books.md) |
+| After lost books, grants spent a stall's cash. | The reserve covers only accounts that a kiosk enrolled or the register has. | [Fixed](after-lost-books.md) |
 | A new key never signed with `--forget-earlier`, or waited for retired notaries. | It inherits the old key's rosters. | Open |
-| A refused call froze the bank's file. | The accounts are recorded before the refusal. | Open |
-| A voided cash-out left the wrong sum owed. | Its retirement is repeated under the new key. | Open |
+| A refused call froze the bank's file. | The accounts are recorded before the refusal. | [Fixed](after-lost-books.md) |
+| A voided cash-out left the wrong sum owed. | Its retirement is repeated under the new key. | [Fixed](voided-cash-outs.md) |
 
 ## Checks that they found weaker, and that still are
 - `bench/repayments.py`, `bench/standings.py` and `kestrel sim` believe any discharge. The deterministic simulation checks them, but its owners answer from the oracle.
 - No checker judges the wait for finality. The simulation's bound on compensation allows an heir's whole income for each debtor.
 - The simulation of devices has notaries that always answer and start empty. `bench/history.py` always gives `--trust-notaries`, and excuses a 409 for any send that ends short.
-- After a new ledger key the audit only warns of an unfounded retirement. A test of PostgreSQL lost its check of a failing read.
+- A test of PostgreSQL lost its check of a failing read.
 - The rigs read a payee's code whenever an order gets `unchecked-payee`, so they would miss a needless refusal.
 - The seeds of the long lines may fail with any of four symptoms, where each had one.
 

@@ -1,5 +1,5 @@
 # A service stopped scanning or starting, and the reports' other leads
-**Found by** a review of what the code assumes, and by independent tests of the agency's and the operator's tools, which had only read the last four.
+**Found by** a review of what the code assumes, and by independent tests of the agency's and the operator's tools, which had only read the last five.
 
 | Seen | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,6 +8,7 @@
 | An account was closed to a corrected heir. | The correction had rotted in the agency's log, and the order before it still counted. The next order also cut off all after the damage. | Only the orders after the damage count, and the log is rewritten with those. | `damaged_log_brings_a_corrected_heir_back` |
 | A mirror on a failed disk stopped the ledger's start. | Only a missing or corrupt copy was provided for. | The ledger starts without it. | `a_ledger_starts_though_its_mirror_can_be_neither_opened_nor_made` |
 | The ledger's unit required that disk, and no step made its folder. | | The unit only wants it, and the manual makes it. | None: CI has no systemd. |
+| The app did not sync `network.json`. | | It does. | None: it needs a phone's power cut. |
 | A database URL's `hostaddr` was ignored. | It was not copied. | It is. | `each_server_keeps_its_own_address` |
 
 **Cost.** After such damage, the earlier orders that had not reached the ledger must be given again. A ledger without its mirror says so only in its log, and relies on its notaries.

@@ -75,7 +75,7 @@ def decision_covers_a_twin_that_came_after_the_page(binary: Path, trigger: bool)
 @case
 def decision_that_names_no_twin_covers_one_that_came_later(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A program reads that Amal has lost a phone and matches no record, and decides to pay her. With the trigger the
-    list with her first phone is read just before that, and a colleague's page shows it. In the control it comes after."""
+    list with her first phone is read just before that, and a colleague's page shows it. In the control it is later."""
     with Programme(binary) as office:
         office.kiosk("hill")
         register(office, "first", "hill", id_number="42001234")

@@ -49,7 +49,7 @@ def backup_with_a_rotten_key_is_never_set_aside(binary: Path, trigger: bool) -> 
 
 @case
 def killed_or_misdirected_backup_or_restore_loses_the_ledger(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A backup and a restore die at each sync in turn, into an earlier copy and into a new folder. The earlier copy must
+    """A backup and a restore die at each sync in turn, into an earlier copy and a new folder. The earlier copy must
     still restore, and the command must then finish. Each is also given a missing, an empty, an older and another
     network's source. In the control nothing dies."""
     with Programme(binary) as office:

@@ -3,6 +3,7 @@ package org.kestrel.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -41,6 +42,9 @@ public final class Program {
         if (file.length() == 0) {
             File draft = new File(home, "network.draft");
             Files.copy(network, draft.toPath(), StandardCopyOption.REPLACE_EXISTING);
+            try (FileOutputStream written = new FileOutputStream(draft, true)) {
+                written.getFD().sync();
+            }
             Files.move(draft.toPath(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
         }
     }
