@@ -282,6 +282,11 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A history lacked a final income long after the road opened](history-after-a-long-cut.md) |
 | | [A full node told balances from incomplete chains](balances-from-incomplete-chains.md) |
 | | [Two more denials without evidence](denials-without-evidence.md) |
+| | [An old disk that knew no better denied a payment](unaware-old-disk.md) |
+| | [A history listed only 32 rejected incomes](rejected-incomes-in-pages.md) |
+| | [A wallet whose income never came answered no look-up](look-ups-while-income-is-missing.md) |
+| | [An old disk forked over a block that a neighbour could only name](named-block-after-a-new-key.md) |
+| | [A cut-off light wallet gave no voucher back](voucher-in-a-cut-off-village.md) |
 | | [The checks' excuses hid bugs](narrower-excuses.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |

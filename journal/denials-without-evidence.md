@@ -8,6 +8,6 @@
 
 **Fix.** Only the best node in reach denies, as for checks. A wallet that knows that it has lost a disk answers 503 until a certified node has reported.
 
-**Cost.** In a hamlet, such a wallet answers 503 for every unknown id, until its next start. An old disk that nothing has shown to be old still answers 404.
+**Cost.** In a hamlet, such a wallet answers 503 for every unknown id, until its next start. An old disk that nothing has shown to be old still answered 404, which [was fixed later](unaware-old-disk.md).
 
 **Tests.** `only_the_end_of_the_route_denies_that_a_payment_exists`, at 30 s again, and `a_cut_off_old_disk_does_not_deny_a_rejected_income_that_it_had_shown`.

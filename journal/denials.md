@@ -52,5 +52,4 @@ A restored wallet gets her receives back first, and then asks once for each send
 A look-up now lists the send that it fetches, and only a history that has overflowed answers 410. The directed test shows the symptom of [the ninth check](promise-check-9.md)'s finding 4, whose record was not kept.
 
 ## What remains
-- Beyond the latest 32, a rejected payment is listed only when somebody asks for its id.
 - With no new key, a returned send whose source no node in reach holds may still be shown as `waiting`. The random stories did not show that, and no directed case was tried.

@@ -371,19 +371,30 @@ def cut_off_phone_gives_no_voucher_back(binary, trigger):
         p.stop()
         if trigger:
             out_of_range(mesh, "s-G", s)
-        command = [
-            binary,
-            "key",
-            "restore",
-            "--key",
-            "new.key",
-            "--network",
-            "network.json",
-            "--peer",
-            f"{rig.HOST}:{s.port}",
-        ]
-        done = subprocess.run(command, cwd=mesh.folder, input=phrase, text=True, capture_output=True, timeout=100)
-        return done.returncode == 0, f"it exits with {done.returncode}: {mesh.short(done.stderr.splitlines()[0])}"
+        return restore_through(binary, mesh, s, phrase)
+
+
+@case
+def neighbour_of_a_cut_off_phone_gives_no_voucher_back(binary, trigger):
+    """The light wallet in range has never met her. Its neighbour has, and has restarted since. Both are cut off, except
+    in the control."""
+    with running(binary, "p-G s-G p-s s-t") as mesh:
+        p, s, t = mesh["p s t"]
+        s.see_final(p.pay(s, 100))
+        phrase = mesh.run("key", "phrase", "--key", p.flags[3]).stdout
+        p.stop()
+        if trigger:
+            mesh.cut("s-G")
+        s.restart()
+        s.ready()
+        return restore_through(binary, mesh, t, phrase)
+
+
+def restore_through(binary, mesh, phone, phrase):
+    peer = f"{rig.HOST}:{phone.port}"
+    command = [binary, "key", "restore", "--key", "new.key", "--network", "network.json", "--peer", peer]
+    done = subprocess.run(command, cwd=mesh.folder, input=phrase, text=True, capture_output=True, timeout=100)
+    return done.returncode == 0, f"it exits with {done.returncode}: {mesh.short(done.stderr.splitlines()[0])}"
 
 
 @case

@@ -2,6 +2,7 @@
 """Answers that a wallet takes back, or never gives, after ordinary faults. Nobody cheats."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rigs.cases import case, main
 from rigs.waiting import need, poll
@@ -173,6 +174,30 @@ def proved_payments_wait_again_on_an_old_disk(binary, trigger):
         return all(
             "waiting" not in it for _, it in seen
         ), f"both were applied; her income, her send and her balance are then {seen}"
+
+
+@case
+def large_proof_waits_again_after_a_lost_disk(binary, trigger):
+    """The uplink is down. Away from the gateway, a payer proves a payment whose proof is larger than any node supplies.
+    The stall then meets the gateway, and restarts on an old disk. In the control it restarts on its own disk."""
+    with running(binary, "fp-G s-G s-fp", grants={"fp": 1, "s": 1}) as mesh:
+        p, s, gateway = mesh["fp s G"]
+        s.back_up()
+        s.ready()
+        mesh.cut("G-L s-G")
+        with ThreadPoolExecutor(24) as pool:
+            list(pool.map(lambda n: gateway.pay(p, 1, f"often{n}"), range(3000)))
+        has(p, 3001)
+        mesh.cut("fp-G")
+        income = p.pay(s, 3001)
+        need(lambda: s.entry(income).get("claimed") and s.entry(income)["verdict"] == "applied", "proof")
+        mesh.cut("s-fp")
+        mesh.heal("s-G fp-G")
+        need(lambda: (gateway.call(f"accounts/{s.address}") or {}).get("balance") == 3002, "her claim at the gateway")
+        s.restart("old" if trigger else None)
+        need(lambda: s.entry(income).get("shown") == "applied", "her income")
+        seen = watch(lambda: (s.payment(income).get("verdict"), s.entry(income).get("verdict")), 10)
+        return all("waiting" not in it for _, it in seen), f"it was applied; a look-up and its entry then say {seen}"
 
 
 @case

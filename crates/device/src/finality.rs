@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Ref};
+use kestrel_proof::Judgement;
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::View;
@@ -36,8 +37,6 @@ pub(crate) struct EarlierFinality {
     is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one. Her leaf or her overrule ends that.
     is_old_disk: bool,
-    /// The same, for the whole of this run.
-    was_old_disk: bool,
     /// Whether the run began on an empty disk.
     was_empty: bool,
     /// Some while that withholds her balance, and she may sign.
@@ -94,11 +93,16 @@ impl EarlierFinality {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner,
+    /// Whether it may say what its owner has, and that any payment is not final. The ledger has no owner,
     /// and may unless it knows that it has gone back in time.
     pub fn has_compared(&self) -> bool {
-        let is_behind = self.lacks_earlier_finality() || self.is_behind_other_role() || self.awaits_income();
-        self.has_compared_chain() && !is_behind
+        self.may_answer_look_ups() && !self.awaits_income()
+    }
+
+    /// Whether it may say that a payment is unknown. That need not wait for the money of a receive that has come back, since
+    /// the receive names its send, and [`Device::look_up_payment`] never denies that.
+    pub fn may_answer_look_ups(&self) -> bool {
+        self.has_compared_chain() && !self.lacks_earlier_finality() && !self.is_behind_other_role()
     }
 
     /// Whether its disk has been proved old, and it still lacks checkpoints by which it may have told others' balances.
@@ -120,12 +124,14 @@ impl<D: Disk> Device<D> {
         self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
     }
 
-    /// Whether a light wallet has lost a disk, and has not heard a certified node since. The owner's chain
-    /// does not bring back a payment that she had not claimed, or a send of hers that has lost.
-    pub(crate) fn may_have_lost_payments(&self) -> bool {
-        let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return false };
-        let was_old_disk = earlier.was_old_disk || earlier.guarded_root > 0;
-        was_old_disk && self.role.wallet().is_some_and(|wallet| wallet.certified_head().is_none())
+    /// Whether a payment is only confirmed, and a lost disk may have had its proof. Its proved verdict is then not known.
+    pub fn has_lost_verdict(&self, send: &BlockId) -> bool {
+        self.role.wallet().is_some_and(|wallet| wallet.may_have_lost_proof(send))
+    }
+
+    /// Whether it may tell this verdict of a payment, which is the one that it has.
+    pub fn may_tell_verdict(&self, send: &BlockId, judgement: Judgement) -> bool {
+        judgement.is_final || self.may_show_provisional(send) && !self.has_lost_verdict(send)
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
@@ -170,7 +176,7 @@ impl<D: Disk> Device<D> {
             && let Some(last) = self.role.view().last_block()
             && last.seq > earlier.seq_at_start
         {
-            (earlier.is_old_disk, earlier.was_old_disk, earlier.seq_at_start) = (true, true, last.seq);
+            (earlier.is_old_disk, earlier.seq_at_start) = (true, last.seq);
             earlier.awaits_income = Some(returned_claims::Wait::default());
             // She may have been ready already. What has come back is no new payment, and no verdict so far was about it.
             // If she has signed in this run it is a rival of hers, and she may not be ready again for minutes.

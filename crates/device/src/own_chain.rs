@@ -120,6 +120,8 @@ impl<D: Disk> Device<D> {
             // It is on another branch than her head, and has come with no proof. That branch may yet win.
             if lacking.seq < exchange.asked_from {
                 self.send_head_request(peer, lacking.seq);
+            } else {
+                self.doubt_chain_until_repeats(lacking);
             }
         }
         if has_grown && !self.owner().is_some_and(|owner| owner.has_signed()) {
@@ -128,6 +130,22 @@ impl<D: Disk> Device<D> {
             self.send_head_request(peer, self.own_height());
         }
         admitted
+    }
+
+    /// A settled block travels without its signature, and a new ledger key may have voided its checkpoint. An honest neighbour
+    /// can then only name it, until that key's repeats have come. So a device that lacks those too asks the ledger.
+    fn doubt_chain_until_repeats(&mut self, named: BlockId) {
+        let settled_to = match self.role.wallet() {
+            Some(wallet) => wallet.own_leaf_number(),
+            None => self.lattice().last_checkpoint().0,
+        };
+        if settled_to < self.last_repeat()
+            && let Some(account) = &mut self.account
+            && !account.earlier_finality.has_overruled
+        {
+            account.owner.hear_unprovable_block(named);
+            self.retry_chain_state();
+        }
     }
 
     /// What an answer proves of her chain is so even if the link has been restarted since, and may never be said again.
@@ -231,7 +249,7 @@ impl<D: Disk> Device<D> {
         }
         // An answer brings all that it takes to check it. The new ledger key has been sent, but in a slower lane.
         if let Some(checkpoint) = self.role.network().handover()
-            && !(reply.checkpoints.is_empty() && reply.evidence.roots.is_empty())
+            && (is_news || !reply.checkpoints.is_empty() || !reply.evidence.roots.is_empty())
         {
             reply.checkpoints.insert(0, checkpoint.clone());
         }

@@ -1105,6 +1105,40 @@ fn a_victim_who_has_heard_of_the_handover_signs_nothing_after_the_forged_block()
     assert_eq!(mesh.verdict(LEDGER, &forged), None);
 }
 
+/// The gateway has her forgotten payment without its signature, and a new ledger key has voided the checkpoint. She hears
+/// only its answer to her question, and then leaves for a phone that knows no better.
+#[test]
+fn a_block_that_a_neighbour_can_only_name_after_a_new_key_stops_an_old_disk() {
+    const STRANGER: usize = 3;
+    for (kinds, has_paid) in [("LGFF", true), ("LGlG", true), ("LGFF", false), ("LGlG", false)] {
+        println!("{kinds}, she has paid: {has_paid}");
+        let mut mesh = Mesh::new(kinds);
+        let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+        let (after, prev) = mesh.town.lattice.last_checkpoint();
+        if has_paid {
+            settle_without_a_signature(&mut mesh, &[GATEWAY]);
+        }
+        let successor = Successor { key: key.public(), after, repeats_to: after + 2 };
+        let handover = Some(Handover::sign(&network, &mesh.town.keys[0], 1, successor).into());
+        let carrier = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+        mesh.redials = true;
+        tell(&mut mesh, GATEWAY, vec![checkpoints(&carrier)]);
+
+        mesh.cut_power(PHONE);
+        mesh.meddle(|_, _, message| if matches!(message, Message::Owner(_)) { vec![message] } else { Vec::new() });
+        mesh.join(GATEWAY, PHONE);
+        mesh.wait(1);
+        mesh.stop_meddling();
+        mesh.cut_power(PHONE);
+        mesh.join(PHONE, STRANGER);
+        if has_paid {
+            mesh.throughout(200, |mesh| !mesh[PHONE].may_sign());
+            assert!(mesh[PHONE].overrule_wait().unwrap());
+        }
+        mesh.within(130, |mesh| mesh[PHONE].may_sign());
+    }
+}
+
 /// The old ledger has anchored a payment of hers under a void checkpoint, and she has got that back without its signature.
 #[test]
 fn the_owner_of_a_restored_full_phone_can_overrule_the_wait_for_the_repeats() {

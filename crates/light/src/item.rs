@@ -37,6 +37,9 @@ pub enum Item {
     Claims(BlockId),
     /// The next page of a send's proof of funds, without the chains that the asker has just said that it holds.
     ProofPage(BlockId),
+    /// A [page](Item::REJECTED_PAGE) of the ids that follow this one, among the rejected payments to the asker that she has not
+    /// claimed. It takes no evidence: a certified node gives it in [`crate::Statement::rejected_page`].
+    RejectedIncomes(BlockId),
 }
 
 /// A request for an item.
@@ -51,6 +54,8 @@ pub struct Want {
 impl Item {
     /// The blocks in a page of [`Item::Claims`].
     pub const CLAIM_PAGE: usize = 512;
+    /// The ids in a page of [`Item::RejectedIncomes`].
+    pub const REJECTED_PAGE: usize = 64;
 
     /// One block with no signature, for an asker who only wants to know what its id stands for. It is a tail of no signed blocks.
     pub fn unsigned(id: BlockId) -> Self {
@@ -63,7 +68,7 @@ impl Item {
             Self::Conflict(conflict) => conflict.account(),
             Self::NewerLeaf(account, _) => *account,
             Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
-            Self::Proof(id, _) | Self::Claims(id) | Self::ProofPage(id) => id.account,
+            Self::Proof(id, _) | Self::Claims(id) | Self::ProofPage(id) | Self::RejectedIncomes(id) => id.account,
         }
     }
 }
@@ -94,7 +99,7 @@ impl Want {
         let known = self.known;
         builder.skip(move |id| Some(*id) == known);
         _ = match self.item {
-            Item::Conflict(_) | Item::ProofPage(_) => Err(TooLarge),
+            Item::Conflict(_) | Item::ProofPage(_) | Item::RejectedIncomes(_) => Err(TooLarge),
             Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
             Item::Proof(send, kilobytes) => {
                 let most = payment_cap(prover, &send, proof_bytes.min(usize::from(kilobytes) << 10));

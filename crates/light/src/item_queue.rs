@@ -32,7 +32,7 @@ impl<V: Default> ItemQueue<V> {
         let kind = match item {
             Item::Conflict(_) => 0,
             Item::Payment(_) | Item::Proof(..) | Item::ProofPage(_) => 1,
-            Item::Tail(..) | Item::Claims(_) => 2,
+            Item::Tail(..) | Item::Claims(_) | Item::RejectedIncomes(_) => 2,
             Item::Leaf(_) | Item::NewerLeaf(..) => 3,
             Item::Chain(_) => 4,
         };

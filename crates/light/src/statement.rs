@@ -49,6 +49,11 @@ pub struct Statement {
     /// Her history does not show a discharge.
     #[serde(deserialize_with = "at_most::<_, _, MOST_REJECTED_CLAIMS>")]
     pub made_good: Vec<u32>,
+    /// How many payments there are of which `rejected` has the latest.
+    pub rejected_count: u32,
+    /// If she has asked for [`Item::RejectedIncomes`], that page of them. The digest leaves it out.
+    #[serde(deserialize_with = "at_most::<_, _, { Item::REJECTED_PAGE }>")]
+    pub rejected_page: Vec<(BlockId, Owing)>,
 }
 
 /// A branch that has lost.
@@ -67,7 +72,7 @@ impl Statement {
         lattice: &Lattice<S>,
         prover: &FullProver<S>,
         account: Acct,
-        rejected_incomes: impl Iterator<Item = Ref>,
+        rejected_incomes: impl ExactSizeIterator<Item = Ref>,
         rejected_claims: Vec<(u32, Judgement)>,
     ) -> (Self, BTreeSet<Acct>) {
         let debts = Debts::new(lattice);
@@ -80,16 +85,8 @@ impl Statement {
             LocalBody::Send { .. } => Some(at),
             _ => lattice.source(at, &lattice.record(at)),
         };
-        // Her history shows her a provisional repayment and its flip, but neither a discharge nor the flip of that.
         let settled = Debts::settled(lattice);
-        let owing_of = |send: Ref| {
-            let owing = debts.owing(send);
-            if debts.is_discharged(send) && !settled.is_discharged(send) {
-                Owing { owed: owing.owed + owing.repaid, due: owing.owed + owing.repaid, repaid: 0 }
-            } else {
-                owing
-            }
-        };
+        let owing_of = |send: Ref| stated_owing(&debts, &settled, send);
         let mut rejected = Vec::from_iter(
             prover.rejected_blocks(account).take(SEARCHED_BLOCKS).filter_map(|at| Some((send_of(at)?, at))),
         );
@@ -100,6 +97,7 @@ impl Statement {
         let is_made_good = |send: Ref| has_lost(send) && owing_of(send).owed == 0;
         let made_good = earlier.iter().filter(|(send, _)| is_made_good(*send)).take(MOST_REJECTED_CLAIMS);
         let made_good = made_good.map(|(_, claim)| lattice.fields(*claim).seq).collect();
+        let rejected_count = rejected_incomes.len() as u32;
         let rejected_incomes = Vec::from_iter(rejected_incomes.take(MOST_LISTED));
         owing.extend(rejected_incomes.iter().map(|send| (*send, owing_of(*send))));
         let sends = rejected.iter().map(|(send, _)| send).chain(&rejected_incomes).copied();
@@ -113,6 +111,8 @@ impl Statement {
             rejected_claims,
             claims: Vec::new(),
             made_good,
+            rejected_count,
+            rejected_page: Vec::new(),
             rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
@@ -128,6 +128,34 @@ impl Statement {
         let hash = blake3::hash(&postcard::to_stdvec(self).expect("plain data always serialises"));
         hash.as_bytes().first_chunk().copied()
     }
+}
+
+/// Her history shows her a provisional repayment and its flip, but neither a discharge nor the flip of that.
+fn stated_owing<S: BlockStore>(debts: &Debts<S>, settled: &Debts<S>, send: Ref) -> Owing {
+    let owing = debts.owing(send);
+    if debts.is_discharged(send) && !settled.is_discharged(send) {
+        Owing { owed: owing.owed + owing.repaid, due: owing.owed + owing.repaid, repaid: 0 }
+    } else {
+        owing
+    }
+}
+
+/// See [`Statement::rejected_page`].
+pub(crate) fn rejected_page<S: BlockStore>(
+    lattice: &Lattice<S>,
+    prover: &FullProver<S>,
+    rejected_incomes: impl Iterator<Item = Ref>,
+    after: BlockId,
+) -> Vec<(BlockId, Owing)> {
+    let mut sends = Vec::from_iter(rejected_incomes.take(SEARCHED_BLOCKS).map(|send| (lattice.id(send), send)));
+    prover.count_steps(sends.len());
+    sends.retain(|(id, _)| *id > after);
+    sends.sort_unstable();
+    sends.truncate(Item::REJECTED_PAGE);
+    let (debts, settled) = (Debts::new(lattice), Debts::settled(lattice));
+    let page = sends.into_iter().map(|(id, send)| (id, stated_owing(&debts, &settled, send))).collect();
+    prover.count_steps((debts.reads() + settled.reads()) as usize);
+    page
 }
 
 /// The losing branches that have a send, those that arrived last first.

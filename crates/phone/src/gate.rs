@@ -37,8 +37,13 @@ impl kestrel_link::Gate for Enrolled {
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
         let credential: Credential = postcard::from_bytes(proof).ok()?;
-        let returning = || credential.check_returning(&self.network, link_key).filter(|key| self.returning.admits(key));
-        credential.check(&self.network, link_key).or_else(returning)
+        let Some(key) = credential.check(&self.network, link_key) else {
+            return credential.check_returning(&self.network, link_key).filter(|key| self.returning.admits(key));
+        };
+        if let Some(voucher) = credential.into_voucher() {
+            self.returning.note_voucher(voucher);
+        }
+        Some(key)
     }
 
     fn is_metered(&self) -> bool {

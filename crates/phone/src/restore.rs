@@ -20,6 +20,8 @@ use crate::{Handle, StartError};
 
 /// How many returning keys may wait to be looked up, and how many are remembered afterwards.
 const AT_ONCE: usize = 16;
+/// How many neighbours' vouchers may wait for the device.
+const QUEUED_VOUCHERS: usize = 128;
 
 type Found = Arc<Mutex<VecDeque<PublicKey>>>;
 
@@ -27,18 +29,26 @@ type Found = Arc<Mutex<VecDeque<PublicKey>>>;
 pub struct Returning {
     found: Found,
     asked: mpsc::Sender<PublicKey>,
+    shown: mpsc::Sender<Enrolment>,
 }
 
 /// The half that asks the device.
 pub struct LookUps {
     found: Found,
     asked: mpsc::Receiver<PublicKey>,
+    shown: mpsc::Receiver<Enrolment>,
 }
 
 impl Returning {
     pub fn new() -> (Self, LookUps) {
         let (found, (ask, asked)) = (Found::default(), mpsc::channel(AT_ONCE));
-        (Self { found: found.clone(), asked: ask }, LookUps { found, asked })
+        let (show, shown) = mpsc::channel(QUEUED_VOUCHERS);
+        (Self { found: found.clone(), asked: ask, shown: show }, LookUps { found, asked, shown })
+    }
+
+    /// A neighbour has linked with this voucher, and may return without it.
+    pub fn note_voucher(&self, voucher: Enrolment) {
+        _ = self.shown.try_send(voucher);
     }
 
     pub fn admits(&self, key: &PublicKey) -> bool {
@@ -52,13 +62,23 @@ impl Returning {
 
 impl LookUps {
     pub async fn run(mut self, handle: Handle) {
-        while let Some(key) = self.asked.recv().await {
-            let voucher = handle.with(move |device| device.look_up_voucher(&key.address()));
-            if let Ok(Some(_)) = voucher.await {
-                let mut found = self.found.lock().unwrap_or_else(PoisonError::into_inner);
-                found.push_front(key);
-                found.truncate(AT_ONCE);
+        loop {
+            tokio::select! {
+                Some(key) = self.asked.recv() => self.look_up(&handle, key).await,
+                Some(voucher) = self.shown.recv() => {
+                    _ = handle.with(|device| device.keep_voucher(voucher)).await;
+                }
+                else => return,
             }
+        }
+    }
+
+    async fn look_up(&self, handle: &Handle, key: PublicKey) {
+        let voucher = handle.with(move |device| device.look_up_voucher(&key.address()));
+        if let Ok(Some(_)) = voucher.await {
+            let mut found = self.found.lock().unwrap_or_else(PoisonError::into_inner);
+            found.push_front(key);
+            found.truncate(AT_ONCE);
         }
     }
 }

@@ -157,10 +157,11 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub stage: Stage,
-    /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`.
-    #[serde(serialize_with = "text")]
-    #[schema(value_type = String)]
-    pub verdict: Verdict,
+    /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`. It is not known while a payment from before a
+    /// lost disk is only `confirmed`.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub verdict: Option<Verdict>,
     /// The verdict that the page shows, and that `stage` and `advice` follow. It differs only if `confirmed` is set.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
@@ -250,6 +251,11 @@ impl<'a> View<'a> {
     /// See [`Device::has_compared`].
     pub fn has_compared(&self) -> bool {
         self.device.has_compared()
+    }
+
+    /// See [`Device::may_answer_look_ups`].
+    pub fn may_answer_look_ups(&self) -> bool {
+        self.device.may_answer_look_ups()
     }
 
     /// See [`Device::payment_behind_stand_in`].
@@ -348,6 +354,7 @@ impl<'a> View<'a> {
         // A full node has a check only if it has not passed.
         let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check != Check::Passed);
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
+        let proved = if state.is_confirmed { Verdict::Waiting } else { state.status.verdict };
         let seconds = |minute| u64::from(minute) * 60;
         Ok(HistoryEntry {
             id,
@@ -364,7 +371,7 @@ impl<'a> View<'a> {
             time: self.time_of(&row),
             day_only: row.day.is_some() && self.device.note(&id).is_none(),
             stage: state.stage(),
-            verdict: if state.is_confirmed { Verdict::Waiting } else { state.status.verdict },
+            verdict: if self.device.has_lost_verdict(&id) { None } else { Some(proved) },
             shown: state.status.verdict,
             confirmed: if state.is_confirmed { Some(state.moved) } else { None },
             can_flip: !state.status.is_final,

@@ -51,7 +51,7 @@ async fn strangers_who_part_at_any_packet_pay_once_when_they_meet_again() -> Res
     assert!(partings_before_the_receipt > 0);
     assert_eq!(buyer.phone().pay(order).await?.id, send);
     let entry = stall.phone().history_entry(send).await?.unwrap();
-    assert_eq!(entry.verdict, Verdict::Applied, "the payer has left with a receipt, and the stall has no proof");
+    assert_eq!(entry.verdict, Some(Verdict::Applied), "the payer has left with a receipt, and the stall has no proof");
     await_balance(stall.phone(), 1250).await?;
     await_balance(buyer.phone(), 3750).await?;
     let sales = stall.phone().history(HistoryFilter::default()).await?.payments;

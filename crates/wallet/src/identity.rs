@@ -77,6 +77,11 @@ impl Credential {
         if is_signed { Some(key) } else { None }
     }
 
+    /// The voucher that it shows, which [`Credential::check`] checks.
+    pub fn into_voucher(self) -> Option<Enrolment> {
+        if let Bearer::Enrolled(enrolment) = self.bearer { Some(*enrolment) } else { None }
+    }
+
     /// The key that vouches for `link_key` and says that it is enrolled. Whether it is, the caller must find out.
     pub fn check_returning(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
         let Bearer::Returning(key) = self.bearer else { return None };

@@ -206,7 +206,6 @@ kinds! {
     SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
-    DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
     BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
     ForcedOnRivalsTime: "allowed: sends forced by the time that a send on a branch that they had beaten had waited",
     ForcedTogether: "allowed: checkpoints that forced several waiting sends of cheats whose grace had ended",
@@ -218,13 +217,12 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 25] = [
+const RARE: [Event; 24] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,
     Event::ForcedOnRivalsTime,
-    Event::DeniedOnOldDisk,
     Event::BeforePostponedSource,
     Event::SlowToSettle,
     Event::ProofRotted,

@@ -206,10 +206,10 @@ fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
     replay_open(90005905, &["hung up on an honest peer"]);
 }
 
-/// B30: a wiped wallet waits for income that no disk has, and so answers no look-up. The simulation's owner never overrules that.
+/// Directed: `she_answers_other_look_ups_while…` in `device/tests/light/returned_claims.rs`.
 #[test]
 fn a_wallet_whose_income_is_on_no_disk_answers_look_ups() {
-    replay_open(90780622, &["has not found"]);
+    [90780622, 90010061, 90783656].into_iter().for_each(replay);
 }
 
 /// The answer crossed the restart of its link for a new ledger key. There is no directed test.
@@ -225,10 +225,10 @@ fn a_forgotten_payment_is_not_claimed_again_after_a_restart() {
     replay(1700784078);
 }
 
-/// B30: just after an equivocation, a neighbour names an owner's forgotten block with no proof. She leaves, and forks.
+/// Directed: `a_block_that_a_neighbour_can_only_name…` in `device/tests/stolen_ledger_key.rs`.
 #[test]
 fn an_answer_after_an_equivocation_stops_an_old_disk() {
-    replay_open(2002017223, &["though an answer had told it of that block"]);
+    replay(2002017223);
 }
 
 /// The plan was above the agency's reserve.

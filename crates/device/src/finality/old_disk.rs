@@ -41,7 +41,7 @@ impl<D: Disk> Device<D> {
             earlier.awaits_income = Some(super::returned_claims::Wait::default());
         }
         if let Some(roots) = record.roots {
-            (earlier.is_old_disk, earlier.was_old_disk) = (true, true);
+            earlier.is_old_disk = true;
             if record.ledger == self.role.network().ledger().address() {
                 earlier.root_at_start = roots.at_start;
                 (earlier.certified_root, earlier.inherited_root) = (roots.certified, roots.awaited);

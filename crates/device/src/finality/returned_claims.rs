@@ -4,6 +4,7 @@
 //! The send's last copy may be gone, and only she can decide to go on without it.
 //!
 //! A light wallet gets confirmations first, where the lost disk may have had proofs. It waits for those too, for a bounded time.
+//! After that it withholds only those payments' proved verdicts.
 
 use std::time::Duration;
 
@@ -91,6 +92,9 @@ impl<D: Disk> Device<D> {
         }
         if !self.awaits_income() {
             return;
+        }
+        if let (Some(account), Some(wallet)) = (&self.account, self.role.wallet_mut()) {
+            wallet.note_lost_disk(account.earlier_finality.seq_at_start);
         }
         let is_ready = self.has_compared_chain() && self.role.view().head().is_some();
         let lacks_proofs = self.role.wallet().is_some_and(|wallet| wallet.has_proofs_to_recover(&self.cx.clock));

@@ -175,15 +175,27 @@ fn checkpoints_from_a_neighbour_that_keeps_the_node_s_blocks_from_the_ledger_are
     }
 }
 
-#[test]
-fn a_node_catches_up_though_another_with_its_key_is_linked_to_the_only_gateway() {
+/// The gateway closes each of the node's circuits as needless, until one is a probe.
+fn assert_node_with_a_twin_catches_up(idle_seconds: u64, seconds: u64) {
     let mut mesh = mesh('l');
+    mesh.wait(idle_seconds);
     let key = mesh[NODE].identity().key.public();
     mesh[GATEWAY].link_up(kestrel_sync::Peer(1 << 40), key);
     mesh.meddle(|_, _, message| if is_flooded(&message) { Vec::new() } else { vec![message] });
     build_road(&mut mesh);
     let send = mesh.pay(GATEWAY, NODE, 7);
-    mesh.within(100, |mesh| mesh.is_final(NODE, &send));
+    mesh.within(seconds, |mesh| mesh.is_final(NODE, &send));
+}
+
+#[test]
+fn a_node_catches_up_though_another_with_its_key_is_linked_to_the_only_gateway() {
+    assert_node_with_a_twin_catches_up(0, 100);
+}
+
+/// The 90 s before a probe run from the first heartbeat that shows the node to be behind, and those come every 25 s.
+#[test]
+fn a_node_with_a_twin_catches_up_at_any_phase_of_the_heartbeats() {
+    (60..85).step_by(5).for_each(|idle_seconds| assert_node_with_a_twin_catches_up(idle_seconds, 25 + 90 + 2));
 }
 
 /// How many probes the node opens in an hour in which `each_minute` runs.

@@ -641,6 +641,10 @@ enum Fault {
     EmptyDisk,
 }
 
+fn is_told_waiting(mesh: &Mesh, send: &BlockId) -> bool {
+    mesh[STALL].payment(send).is_some_and(|it| it.verdict == Verdict::Waiting && mesh[STALL].may_tell_verdict(send, it))
+}
+
 /// Beside the kiosk she proves an income and spends some of it. The fault then strikes four slow links away.
 fn assert_proved_payments_never_wait_again(fault: Fault) {
     let mut mesh = Mesh::new("LGlllll");
@@ -670,14 +674,11 @@ fn assert_proved_payments_never_wait_again(fault: Fault) {
     mesh.chain(&road);
     let has_caught_up = |mesh: &mut Mesh| {
         for send in [income, paid] {
-            let waits = mesh.verdict(STALL, &send) == Some(Verdict::Waiting);
-            assert!(
-                !waits || !mesh[STALL].may_show_provisional(&send),
-                "a proof is gone at {:?}: {send:?}",
-                mesh.uptime(STALL)
-            );
+            assert!(!is_told_waiting(mesh, &send), "a proof is gone at {:?}: {send:?}", mesh.uptime(STALL));
         }
-        assert!(!mesh[STALL].has_compared() || mesh.balance(STALL) == PRICE - 1, "a proof is gone");
+        // Behind a congested route an empty disk tells what she can spend before it has proved that.
+        let balance = if fault == Fault::EmptyDisk { spendable(mesh) } else { mesh.balance(STALL) };
+        assert!(!mesh[STALL].has_compared() || balance == PRICE - 1, "her balance is {balance}");
         mesh[STALL].has_compared()
     };
     if fault == Fault::OldDiskAndRestart {
@@ -704,16 +705,38 @@ fn proved_payments_do_not_wait_again_on_an_empty_disk() {
     assert_proved_payments_never_wait_again(Fault::EmptyDiskOnFastRoute);
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a proof is gone")]
 fn proved_payments_do_not_wait_again_on_an_empty_disk_behind_a_congested_route() {
     assert_proved_payments_never_wait_again(Fault::EmptyDisk);
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a proof is gone")]
 fn proved_payments_do_not_wait_again_on_an_old_disk_behind_a_delay_of_seconds() {
     assert_proved_payments_never_wait_again(Fault::OldDiskBehindDelay);
+}
+
+/// A payer in range can supply a larger proof than any node does.
+#[test]
+fn a_verdict_whose_proof_is_too_large_to_come_back_is_unknown_until_it_is_final() {
+    let (mut mesh, income) = village_after_sale(HUGE);
+    let paid = mesh.pay(STALL, KIOSK, BALANCE + 1);
+    mesh.within(5, |mesh| mesh.is_applied(KIOSK, &paid));
+    assert!(is_told_waiting(&mesh, &income) && is_told_waiting(&mesh, &paid), "the control");
+
+    mesh.lose_disk(STALL);
+    mesh[STALL].overrule_wait().unwrap();
+    for _ in 0..2 {
+        mesh.join(KIOSK, STALL);
+        mesh.throughout(300, |mesh| !is_told_waiting(mesh, &income) && !is_told_waiting(mesh, &paid));
+        assert!(mesh[STALL].has_compared() && mesh[STALL].may_show_provisional(&income));
+        assert_eq!(spendable(&mesh), PRICE - 1);
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+    }
+    mesh.join(KIOSK, STALL);
+    mesh.within(30, |mesh| mesh[STALL].may_sign());
+    let new = mesh.pay(STALL, KIOSK, 1);
+    assert!(is_told_waiting(&mesh, &new));
+    mesh.join(LEDGER, KIOSK);
+    mesh.within(120, |mesh| [income, paid, new].iter().all(|send| mesh.is_final(STALL, send)));
 }

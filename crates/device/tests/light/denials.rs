@@ -16,7 +16,7 @@ const STRANGER: usize = 3;
 
 /// Whether a client would get 404.
 fn denies(mesh: &mut Mesh, send: &BlockId) -> bool {
-    mesh[WALLET].look_up_payment(send) == Lookup::Absent && mesh[WALLET].has_compared()
+    mesh[WALLET].look_up_payment(send) == Lookup::Absent && mesh[WALLET].may_answer_look_ups()
 }
 
 fn join_by_slow_road(mesh: &mut Mesh) {
@@ -225,19 +225,55 @@ fn a_cut_off_old_disk_does_not_deny_a_rejected_income_that_it_had_shown() {
     assert!(mesh[WALLET].has_compared());
 }
 
-/// See docs/known-issues.md.
+/// Nothing shows that the disk is old: those in range have never heard of the payment either.
 #[test]
-#[should_panic(expected = "some are not listed")]
+fn an_old_disk_denies_no_payment_until_it_has_heard_the_ledger() {
+    for kinds in ["LGll", "LGlG"] {
+        let (mut mesh, neighbour) = (Mesh::new(kinds), 3);
+        let old = mesh.backup(WALLET);
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        let income = mesh.pay(GATEWAY, WALLET, 7);
+        let never_signed = BlockId { seq: 9, ..income };
+        mesh.within(30, |mesh| mesh.is_final(WALLET, &income) && mesh.is_claimed(WALLET, &income));
+
+        mesh.start_from(WALLET, old);
+        mesh.join(WALLET, neighbour);
+        mesh.throughout(200, |mesh| !denies(mesh, &income));
+        assert!(mesh[WALLET].has_compared());
+        mesh.join(GATEWAY, WALLET);
+        mesh.within(130, |mesh| mesh.is_final(WALLET, &income) && denies(mesh, &never_signed));
+    }
+}
+
+#[test]
 fn every_income_that_was_rejected_while_she_was_away_is_listed() {
-    let are_listed = |count: usize| {
-        let mut mesh = Mesh::new("LGl");
-        let rejected = Vec::from_iter((0..count).map(|_| lost_send(&mut mesh, STRANGER, WALLET)));
+    for (count, payers) in [(20, 1), (40, 1), (64, 2), (150, 3)] {
+        let mut mesh = Mesh::new("LGllll");
+        let rejected = Vec::from_iter((0..count).map(|n| lost_send(&mut mesh, STRANGER + n % payers, WALLET)));
         mesh.town.anchor();
         mesh.publish();
         mesh.chain(&[LEDGER, GATEWAY, WALLET]);
-        mesh.wait(600);
-        rejected.iter().all(|send| mesh[WALLET].payment(send).is_some())
-    };
-    assert!(are_listed(20), "the control");
-    assert!(are_listed(40), "some are not listed");
+        mesh.within(5, |mesh| is_incomplete(mesh));
+        mesh.within(600, |mesh| !is_incomplete(mesh));
+        assert!(rejected.iter().all(|send| mesh[WALLET].payment(send) == Some(Judgement::DEAD)), "of {count}");
+    }
+}
+
+/// He can sign any number for free, so they come at the rate of his budget.
+#[test]
+fn a_history_says_that_it_is_incomplete_while_one_payer_s_rejected_payments_are_put_off() {
+    let mut mesh = Mesh::new("LGl");
+    let rejected = Vec::from_iter((0..66).map(|_| lost_send(&mut mesh, STRANGER, WALLET)));
+    let listed = |mesh: &Mesh| rejected.iter().filter(|send| mesh[WALLET].payment(send).is_some()).count();
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(600);
+    assert!(listed(&mesh) < rejected.len() && is_incomplete(&mesh));
+    mesh.within(3 * 3600, |mesh| !is_incomplete(mesh));
+    assert_eq!(listed(&mesh), rejected.len());
+}
+
+fn is_incomplete(mesh: &Mesh) -> bool {
+    mesh[WALLET].light_wallet().unwrap().is_refilling_history()
 }

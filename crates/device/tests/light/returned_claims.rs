@@ -38,7 +38,8 @@ fn get_claim_back(kinds: &str, has_ledger: bool) -> (Mesh, BlockId) {
 }
 
 fn denies_nothing(mesh: &mut Mesh, income: &BlockId) -> bool {
-    !mesh[OWNER].has_compared() || mesh.balance(OWNER) == TOLD && mesh[OWNER].look_up_payment(income) != Lookup::Absent
+    let is_denied = mesh[OWNER].may_answer_look_ups() && mesh[OWNER].look_up_payment(income) == Lookup::Absent;
+    !is_denied && (!mesh[OWNER].has_compared() || mesh.balance(OWNER) == TOLD)
 }
 
 #[test]
@@ -167,5 +168,17 @@ fn her_balance_also_waits_for_a_send_that_a_damaged_log_has_lost() {
         mesh.chain(&[PAYER, OWNER, GATEWAY]);
         mesh.within(130, |mesh| mesh[OWNER].has_compared());
         assert_eq!(mesh.balance(OWNER), TOLD);
+    }
+}
+
+#[test]
+fn she_answers_other_look_ups_while_an_income_never_comes() {
+    for kinds in ["LGFll", "LGlll"] {
+        let (mut mesh, income) = get_claim_back(kinds, true);
+        let never_signed = BlockId { seq: 9, ..income };
+        mesh.within(30, |mesh| {
+            mesh[OWNER].may_answer_look_ups() && mesh[OWNER].look_up_payment(&never_signed) == Lookup::Absent
+        });
+        mesh.throughout(200, |mesh| !mesh[OWNER].has_compared() && denies_nothing(mesh, &income));
     }
 }

@@ -110,7 +110,7 @@ pub(super) fn history(payments: &Value) -> String {
                 format!("{stage}, but its proof is old and no certified node has checked it")
             }
             stage if payment["check"] == "unchecked" => format!("{stage}, and no certified node has checked it"),
-            stage if payment["verdict"] == "waiting" => {
+            stage if payment["verdict"] == "waiting" || payment["confirmed"].is_u64() => {
                 format!("{stage}, confirmed by a certified node but not proved")
             }
             stage => stage.into(),

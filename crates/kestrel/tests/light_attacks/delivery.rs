@@ -142,7 +142,9 @@ fn stranger_a_stall_accepts_an_aggregate_only_if_she_can_make_a_full_node_take_i
         id
     };
     for (account, cosigner) in [(13, Cosigner::Unnamed), (14, Cosigner::FalselyEnrolled)] {
-        assert_eq!(stall.get(&format!("payments/{}", pay(account, cosigner))).0, 404, "{cosigner:?}");
+        // Only a payment that is not listed is looked up. She has heard no gateway since her start, so she denies none.
+        let (status, answer) = stall.get(&format!("payments/{}", pay(account, cosigner)));
+        assert!(status == 503 && answer["code"] == "looking-up", "{cosigner:?}: {status} {answer}");
     }
     let id = pay(CHEAT, Cosigner::Unopened);
     assert_eq!(first_advice(&stall, &id)["advice"], "accept");

@@ -9,7 +9,8 @@
 //! No leaf lists a payment that has brought the owner nothing, so even a whole history lacks one that was settled while she
 //! was away. A certified node's statement names those, and the wallet looks them up unasked.
 //!
-//! While a certified node may be in reach, only an answer denies a payment, however long that takes.
+//! While a certified node may be in reach, only an answer denies a payment, however long that takes. Any start may be
+//! from an old disk, so neither a cut-off node nor the lack of a route denies one before the ledger has been heard.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -174,7 +175,7 @@ impl LightWallet {
         }
         let is_whole = !self.payments.may_lack(self.held(), &send);
         let is_cut_off = self.reach.claimed.is_none() && !self.reach.is_changing;
-        if is_cut_off && is_whole && !self.may_have_heard_of(&send) {
+        if is_cut_off && is_whole && !self.may_have_heard_of(&send) && !self.may_be_on_old_disk() {
             return Lookup::Absent;
         }
         // A denial is older than a leaf that has come since, and may be about a payment that this hides.
@@ -248,6 +249,7 @@ impl LightWallet {
         // So it may if the route ends at a lesser node only because a relay has silenced the gateway.
         let is_best_node = self.flooded_checks.awaited().is_none_or(|best| destination <= best);
         let is_best_word = destination.is_trusted() && is_best_node && !self.queries.is_on_shortcut();
+        let may_deny_any = is_best_word && (destination == Destination::Ledger || !self.may_be_on_old_disk());
         let hides_payments = self.leaf_hides_payments();
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
         // The wants of watched blocks come first, and may have filled the report.
@@ -264,7 +266,7 @@ impl LightWallet {
             let Some(standing) = confirmation.blocks.iter().find(|standing| standing.id == *send) else { continue };
             sought.is_held_by_node |= standing.judgement.is_some();
             let is_unknown_here = !sought.is_held_by_node && !self.payments.may_lack(&self.holdings.held, send);
-            let can_deny = is_best_word && (is_level || is_unknown_here && !hides_payments);
+            let can_deny = may_deny_any && (is_level || is_unknown_here && !hides_payments);
             let run = take_run(self.holdings.held.network(), evidence, send);
             let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {

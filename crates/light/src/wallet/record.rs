@@ -77,6 +77,8 @@ pub enum Record {
     Confirmed(BlockId, Judgement),
     /// The send of such a payment, under its payer's signature.
     SignedSend(BlockId, Evidence),
+    /// A disk that is lost had the owner's blocks up to this sequence number, and may have had the proofs of their payments.
+    LostDisk(u32),
 }
 
 impl Record {
@@ -199,6 +201,7 @@ impl LightWallet {
             }
             Record::Confirmed(send, verdict) => self.confirmations.insert(send, verdict),
             Record::SignedSend(send, evidence) => self.confirmations.insert_signed(send, evidence),
+            Record::LostDisk(seq) => self.confirmations.lost_up_to = seq,
             Record::Memory(read_to, since) => {
                 (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
             }

@@ -103,7 +103,7 @@ impl Phone {
         }
         let payment = self.look(move |view| match (view.page.number_of(&id), lookup.or(view.behind_stand_in(&id))) {
             (Some(number), _) => view.payment(number).map(Some),
-            (None, _) if !view.has_compared() => Err(Error::NotCaughtUp),
+            (None, _) if !view.may_answer_look_ups() => Err(Error::NotCaughtUp),
             (None, Some(Lookup::Pending)) => Err(Error::LookingUp),
             (None, Some(Lookup::Found(_))) => Err(Error::LeftHistory),
             (None, _) => Ok(None),

@@ -168,11 +168,11 @@ impl Phone {
     pub async fn payment(&self, id: BlockId) -> Result<Option<Payment>, Error> {
         self.await_look_up(id).await?;
         let payment = self.handle.with(move |device| match device.look_up_payment(&id) {
-            Lookup::Found(judgement) if judgement.is_final || device.may_show_provisional(&id) => {
+            Lookup::Found(judgement) if device.may_tell_verdict(&id, judgement) => {
                 describe(device, &id, judgement).map(Some).ok_or(Error::NotDurable)
             }
-            Lookup::Absent if device.has_compared() => Ok(None),
-            Lookup::Pending if device.has_compared() => Err(Error::LookingUp),
+            Lookup::Absent if device.may_answer_look_ups() => Ok(None),
+            Lookup::Pending if device.may_answer_look_ups() => Err(Error::LookingUp),
             _ => Err(Error::NotCaughtUp),
         });
         payment.await?
@@ -182,7 +182,7 @@ impl Phone {
     pub(super) async fn await_look_up(&self, id: BlockId) -> Result<Option<Lookup>, Error> {
         let look = move |device: &mut Device<Folder>| {
             let lookup = if device.payment(&id).is_some() { None } else { Some(device.look_up_payment(&id)) };
-            (lookup, device.has_compared() && device.route().is_some())
+            (lookup, device.may_answer_look_ups() && device.route().is_some())
         };
         let began = Stopwatch::start();
         loop {
@@ -236,7 +236,11 @@ fn payee_unchecked(device: &Device<Folder>, order: &kestrel_wallet::Order) -> Op
 /// The payment that a key has signed before. It may have been shown as final on a later disk than this one.
 fn describe_repeat(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {
     let payment = describe_paid(device, id)?;
-    if payment.is_final || device.may_show_provisional(id) { Ok(payment) } else { Err(Error::PaidButNotCaughtUp) }
+    if device.may_tell_verdict(id, device.payment(id).unwrap_or(Judgement::WAITING)) {
+        Ok(payment)
+    } else {
+        Err(Error::PaidButNotCaughtUp)
+    }
 }
 
 pub(super) fn describe_paid(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {

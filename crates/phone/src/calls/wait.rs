@@ -41,7 +41,7 @@ impl Phone {
                 Awaited::Shown => it.verdict != Verdict::Waiting || is_confirmed(),
                 Awaited::Final => false,
             };
-            it.is_final || is_enough && device.may_show_provisional(&id)
+            it.is_final || is_enough && device.may_tell_verdict(&id, it)
         };
         let began = Stopwatch::start();
         loop {

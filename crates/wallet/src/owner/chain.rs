@@ -119,6 +119,16 @@ impl Owner {
         }
     }
 
+    /// A neighbour has named a later block of hers, and may be unable to prove it. She waits for the ledger's word, unless
+    /// she has had that or a proof, or has signed.
+    pub fn hear_unprovable_block(&mut self, id: BlockId) {
+        let state = self.comparison.state();
+        let is_known = state.later.max(state.abandoned).is_some_and(|known| known.seq >= id.seq);
+        if !is_known && !self.has_signed() && self.ledger_head.is_none() {
+            self.comparison.await_ledger();
+        }
+    }
+
     /// Whether she waits for the ledger, for a block or a signature that nobody has given back, or for the repeats of a new ledger key.
     pub fn can_overrule(&self, view: &dyn View) -> bool {
         self.comparison.can_overrule(view, self.head(view)) || self.acceptance_entry(view).is_some()

@@ -1,6 +1,6 @@
 //! What a disk gives back.
 
-use kestrel_device::{ORDER_TAGS_FILE, STANDINGS_FILE};
+use kestrel_device::{ORDER_TAGS_FILE, STANDINGS_FILE, VOUCHERS_FILE};
 use kestrel_lattice::Ref;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{MemoryDisk, RecordLog, WalletLog};
@@ -59,6 +59,7 @@ pub fn records(bytes: &[u8]) {
         format!("notes-{owner}.log"),
         format!("requests-{owner}.log"),
         ORDER_TAGS_FILE.into(),
+        VOUCHERS_FILE.into(),
     ];
     _ = match files.get(usize::from(*choice)) {
         Some(name) => RecordLog::open::<()>(&mut disk, name.clone()).unwrap().0.append(&[Raw(record)]),
@@ -70,9 +71,9 @@ pub fn records(bytes: &[u8]) {
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
-    let small_files = (0..5).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
+    let small_files = (0..7).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
     let entries = super::RECORDS.iter().filter(|bytes| postcard::from_bytes::<LogEntry>(bytes).is_ok());
-    small_files.chain(entries.map(|entry| [&[5], &entry[..]].concat())).collect()
+    small_files.chain(entries.map(|entry| [&[u8::MAX], &entry[..]].concat())).collect()
 }
 
 /// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's database.

@@ -39,6 +39,8 @@ pub(super) struct Confirmations {
     signed_bytes: Charges,
     /// The owner's provisional receives that have come back without their sends, and that no node has been asked about.
     unasked_claims: BTreeMap<u32, BlockId>,
+    /// See [`Record::LostDisk`].
+    pub lost_up_to: u32,
     proofs: ProofQueue,
     /// Her chain with those verdicts, and the wallet's revision when that was worked out.
     replay: RefCell<Option<(u64, Replay)>>,
@@ -97,7 +99,8 @@ impl Confirmations {
     /// What a compacted log must say, after the entries.
     pub fn records(&self) -> impl Iterator<Item = Record> {
         let signed = self.signed_sends.iter().map(|(send, evidence)| Record::SignedSend(*send, evidence.clone()));
-        signed.chain(self.verdicts.iter().map(|(send, verdict)| Record::Confirmed(*send, *verdict)))
+        let verdicts = self.verdicts.iter().map(|(send, verdict)| Record::Confirmed(*send, *verdict));
+        signed.chain(verdicts).chain([Record::LostDisk(self.lost_up_to)])
     }
 }
 
@@ -121,6 +124,21 @@ impl LightWallet {
             return None;
         }
         self.confirmations.verdict(send)
+    }
+
+    /// Whether a payment is only confirmed, and the owner had made or claimed it on a disk that is lost.
+    pub fn may_have_lost_proof(&self, send: &BlockId) -> bool {
+        let own_block =
+            if send.account == self.me { Some(*send) } else { self.payments.get(send).and_then(|it| it.claim) };
+        own_block.is_some_and(|id| id.seq <= self.confirmations.lost_up_to) && self.confirmed_verdict(send).is_some()
+    }
+
+    /// See [`Record::LostDisk`].
+    pub fn note_lost_disk(&mut self, seq: u32) {
+        if seq > self.confirmations.lost_up_to {
+            self.confirmations.lost_up_to = seq;
+            self.records.push(Record::LostDisk(seq));
+        }
     }
 
     /// A payment's proved verdict, or else its confirmed one.

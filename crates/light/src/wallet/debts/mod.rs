@@ -256,7 +256,7 @@ fn last_send_before(held: &PartialLattice, send: BlockId) -> Option<BlockId> {
     held.lineage(send).skip(1).find(|id| id.seq == 0 || held.is_anchored(id) || is_send(id))
 }
 
-/// A statement as every format of the log has it: without [`Statement::made_good`], which has records of its own.
+/// A statement as every format of the log has it: without [`Statement::made_good`], which has records of its own, and what follows that.
 mod stored_statement {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -271,7 +271,6 @@ mod stored_statement {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<Statement>, D::Error> {
         let (lost_branches, liabilities, held_back, owing, rejected, rejected_claims, claims) =
             Deserialize::deserialize(deserializer)?;
-        let made_good = Vec::new();
         Ok(Box::new(Statement {
             lost_branches,
             liabilities,
@@ -280,7 +279,7 @@ mod stored_statement {
             rejected,
             rejected_claims,
             claims,
-            made_good,
+            ..Statement::default()
         }))
     }
 }

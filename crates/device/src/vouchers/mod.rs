@@ -2,28 +2,43 @@
 //!
 //! The voucher is in the account's `open`, which the restoring phone asks for as gossip would. Light wallets take no other
 //! part in gossip, and hold few accounts. So they pass that one request along their route, and its answer back.
+//! For the times when there is no route, they keep the vouchers of the phones that they have met, and ask each other.
 
-use std::collections::{BTreeMap, VecDeque};
+mod book;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Body, Certificate, Enrolment, Run, Signature};
-use kestrel_store::Disk;
+use kestrel_store::{Disk, File};
 use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
 use kestrel_sync::{Peer, Timer};
 
+pub use self::book::VOUCHERS_FILE;
+use self::book::VoucherBook;
 use crate::Device;
 
-/// A light wallet keeps so many of the vouchers that it has asked for.
-const MOST_KEPT: usize = 16;
-
-#[derive(Default)]
-pub(crate) struct Vouchers {
-    found: VecDeque<Enrolment>,
+pub(crate) struct Vouchers<F> {
+    book: VoucherBook<F>,
     /// The last look-up that was passed on for each link, or with None for a key at this device's own gate, and when.
     asked: BTreeMap<Option<Peer>, (Address, Duration)>,
 }
 
+impl<F: File> Vouchers<F> {
+    pub fn read(disk: &mut impl Disk<File = F>) -> Self {
+        Self { book: VoucherBook::read(disk), asked: BTreeMap::new() }
+    }
+}
+
 impl<D: Disk> Device<D> {
+    /// Keeps a voucher that the caller has checked, in case its owner loses her phone. A full node has her `open` instead.
+    pub fn keep_voucher(&mut self, voucher: Enrolment) {
+        if self.full().is_none() {
+            let kept = self.vouchers.book.keep(&mut self.cx.disk, voucher);
+            self.cx.note_sync(kept);
+        }
+    }
+
     /// An account's enrolment. If a light wallet lacks it, it asks for it, so that a later call may find it.
     pub fn look_up_voucher(&mut self, account: &Address) -> Option<Enrolment> {
         let voucher = self.voucher_of(account);
@@ -82,13 +97,20 @@ impl<D: Disk> Device<D> {
     fn voucher_of(&self, account: &Address) -> Option<Enrolment> {
         match self.full() {
             Some(full) => full.lattice.enrolment(full.lattice.account(account)?),
-            None => self.vouchers.found.iter().find(|voucher| voucher.key.address() == *account).cloned(),
+            None => self.vouchers.book.get(account).cloned(),
         }
     }
 
     /// Each asker is served once in a [`Timer::Retry`], which also stops a request that goes round a loop.
     fn forward_look_up(&mut self, asker: Option<Peer>, account: Address) {
-        let (Some(next_hop), None) = (self.cx.router.next_hop(), self.full()) else { return };
+        // Only the first wallet asks all its neighbours, so that a stranger's key cannot start a flood.
+        let peers = match asker {
+            Some(_) => Vec::from_iter(self.cx.router.next_hop()),
+            None => Vec::from_iter(self.cx.neighbours.keys().copied()),
+        };
+        if peers.is_empty() || self.full().is_some() {
+            return;
+        }
         let (clock, asked) = (&self.cx.clock, &mut self.vouchers.asked);
         if asked.get(&asker).is_some_and(|(_, at)| clock.now() < *at + Timer::Retry.period()) {
             return;
@@ -96,7 +118,9 @@ impl<D: Disk> Device<D> {
         asked.retain(|asker, _| asker.is_none_or(|peer| self.cx.neighbours.contains_key(&peer)));
         asked.insert(asker, (account, clock.now()));
         let name = Name::Whole(self.network().open_id(account));
-        self.cx.send(next_hop, Message::Want(vec![Want { name, from: 0, form: Form::Full }]));
+        for peer in peers {
+            self.cx.send(peer, Message::Want(vec![Want { name, from: 0, form: Form::Full }]));
+        }
         self.sleep.has_news = true;
     }
 
@@ -107,8 +131,7 @@ impl<D: Disk> Device<D> {
         if askers.is_empty() || self.voucher_of(&account).is_some() || !self.network().enrols(&voucher) {
             return;
         }
-        self.vouchers.found.push_front(voucher.clone());
-        self.vouchers.found.truncate(MOST_KEPT);
+        self.keep_voucher(voucher.clone());
         for peer in askers.into_iter().flatten() {
             if self.cx.neighbours.contains_key(&peer) {
                 self.send_voucher(peer, voucher.clone());
