@@ -24,6 +24,8 @@ pub struct Config {
     pub large_blocks: usize,
     /// Up to this many blocks and checkpoints from a bundle are gossiped on. More start a session with each peer.
     pub gossip_blocks: u32,
+    /// One key's open reconciliations may cover so many accounts between them, unless it has only one.
+    pub reconciled_accounts: u32,
     /// A large bundle is admitted this many blocks at a time, so that no payment waits for it (`journal/merge.md`).
     pub slice_blocks: usize,
     /// A large bundle holds about this many blocks at most. The default is what a phone has memory for.
@@ -75,6 +77,7 @@ impl Config {
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,
         gossip_blocks: 256,
+        reconciled_accounts: 400_000,
         slice_blocks: 25_000,
         bundle_blocks: crate::bundle::MOST_BLOCKS,
         bundle_slice_blocks: 1_000_000,

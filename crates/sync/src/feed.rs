@@ -10,6 +10,7 @@
 mod delta;
 mod pace;
 mod past;
+mod steps;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED, Ref};
 use serde::{Deserialize, Serialize};
 
 use self::pace::Pace;
+use self::steps::{SharedSteps, Step};
 use crate::bundle::{self, Draft};
 use crate::gossip::Gossip;
 use crate::{Clock, MissingSet, Peer, Role, Timer};
@@ -70,6 +72,7 @@ pub struct Feed {
     /// Subscribers mostly want the same bytes, so those that reach the present count are kept.
     packed: BTreeMap<(u64, Form), Message>,
     packed_to: u64,
+    shared_steps: SharedSteps,
     left_behind: Vec<Peer>,
     /// When a push last made a checkpoint count, and the silence after it that shows that they have stopped.
     fed_at: Option<(Duration, Timer)>,
@@ -89,7 +92,7 @@ struct Source {
 struct Link {
     /// If it has subscribed: how far it has been sent, and in which form.
     subscription: Option<(u64, Form)>,
-    /// Its count when it was last found too far behind for a push.
+    /// Its count when it was last found too far behind for a push, unless one has brought it level since.
     left_at: Option<u64>,
     /// When subscribing to it last came to nothing. Anybody can claim to be ahead.
     failed_at: Option<Duration>,
@@ -111,7 +114,8 @@ impl Feed {
     /// A feed with no peers.
     pub fn new(role: Role) -> Self {
         let (links, source, behind, packed, packed_to, left_behind, fed_at, gossiped, mark, out) = Default::default();
-        Self { role, links, source, behind, packed, packed_to, left_behind, fed_at, gossiped, mark, out }
+        let shared_steps = SharedSteps::default();
+        Self { role, links, source, behind, packed, packed_to, shared_steps, left_behind, fed_at, gossiped, mark, out }
     }
 
     /// A link has come up.
@@ -225,23 +229,27 @@ impl Feed {
         let Some((sent, form)) = subscription else { return };
         let (ours, theirs) = (lattice.last_checkpoint().0, gossip.tip(peer).unwrap_or(0));
         let wanted @ (after, form) = (theirs.max(*sent), *form);
-        let is_stepping = takes_steps(peer, self.role == Role::Ledger, ours.saturating_sub(after));
+        let is_ledger = self.role == Role::Ledger;
+        // One that has been left behind is likely to have a bundle on its way.
+        let has_burst = is_ledger && left_at.is_none() && steps::exceeds_a_step(lattice, after);
+        let is_stepping = has_burst || takes_steps(peer, is_ledger, ours.saturating_sub(after));
         let window = if peer.is_circuit() || is_stepping { STEP_WINDOW } else { WINDOW };
         if after >= ours || after - theirs >= window || *left_at == Some(after) {
             return;
         }
         if is_stepping {
-            let is_signed = |number: &u64| lattice.checkpoints_numbered(*number).any(|it| it.is_signed());
-            let last = (after + STEP..ours).find(is_signed).unwrap_or(ours);
-            if let Some(step) = delta::encode(lattice, after, last).filter(|step| step.len() <= LARGEST) {
+            let step = if is_ledger {
+                self.shared_steps.after(lattice, after)
+            } else {
+                Step::new(lattice, after, after + STEP)
+            };
+            if let Some(Step { last, delta }) = step {
                 *sent = last;
-                self.out.push((peer, Message::Delta(after, step)));
+                self.out.push((peer, Message::Delta(after, delta)));
                 return clock.wake_after(Timer::NextSlice);
             }
         }
-        if self.role == Role::Ledger
-            && !pace.is_due(clock, ours, lattice.anchored_since(after).map_or(0, Iterator::count))
-        {
+        if is_ledger && !pace.is_due(clock, ours, steps::blocks_after(lattice, after)) {
             *is_waiting = true;
             return;
         }
@@ -255,7 +263,7 @@ impl Feed {
             Some(push)
         });
         if let Some(push) = push {
-            *sent = ours;
+            (*sent, *left_at) = (ours, None);
             self.out.push((peer, push));
         } else {
             *left_at = Some(after);

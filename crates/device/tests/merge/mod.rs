@@ -11,6 +11,7 @@ mod old_disks;
 mod rig;
 mod slices;
 mod stale_bundles;
+mod stampede;
 mod uplinks;
 
 use std::cell::Cell;

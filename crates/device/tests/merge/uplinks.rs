@@ -19,7 +19,7 @@ pub fn anchor(mesh: &mut Mesh) {
     anchor_up_to(mesh, 20_000);
 }
 
-fn anchor_up_to(mesh: &mut Mesh, blocks: usize) {
+pub fn anchor_up_to(mesh: &mut Mesh, blocks: usize) {
     let fixture = &mesh.fixture;
     mesh.phones[LEDGER].admit(|lattice| {
         let (heads, (number, hash)) = (lattice.propose(blocks).heads, lattice.last_checkpoint());

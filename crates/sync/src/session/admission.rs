@@ -17,6 +17,8 @@ use crate::Timer;
 
 /// No session starts while so many large uploads wait to be packed, since each keeps its missing set in memory.
 const MOST_QUEUED: usize = 12;
+/// Nor while so many reconciliations of a whole valley are open. Each holds 26 MB, and all share one thread.
+pub(super) const MOST_RECONCILING: usize = 12;
 /// During a hold, so many gateways are asked for the rest of a bundle that they share: one to spare, for a crash.
 pub(super) const SOURCES: usize = 2;
 /// A reconciliation that spans a backlog reads its blocks too. So many take about as long as one account.

@@ -15,6 +15,8 @@ use crate::MissingSet;
 const MOST_HELD: usize = 4;
 /// A backlog starts at a multiple of one part in so many of its length, so that a few live blocks do not move its start.
 const START_STEPS: usize = 256;
+/// Before a gateway's last checkpoint, so many blocks are looked through for each that it lacks.
+const MOST_SEARCHED: usize = 8;
 /// An `open` takes about as many bytes as this many other blocks.
 const BLOCKS_AN_OPEN: usize = 24;
 /// Gateways that were cut off at different times need different ones.
@@ -44,18 +46,45 @@ impl Backlogs {
     }
 }
 
-/// The missing blocks, and all that came after the first of them and after the gateway's last checkpoint.
+/// The missing blocks, and all that came after the first of them, except what the gateway's checkpoints anchor. That may have
+/// no other proof.
 fn around(lattice: &Lattice<impl BlockStore>, missing: &MissingSet) -> Option<MissingSet> {
     let first = missing.blocks.first()?.0;
     let step = (missing.blocks.len() / START_STEPS).next_power_of_two() as u32;
+    let held_at = |number: u64| Some(lattice.store().blocks_before(lattice.checkpoints_after(number - 1).next()?));
     let mut start = first / step * step;
-    // What that checkpoint anchors may have no other proof.
-    if let Some(before) = missing.checkpoint.checked_sub(1) {
-        start = start.max(lattice.store().blocks_before(lattice.checkpoints_after(before).next()?));
+    let mut is_anchored = Vec::new();
+    if missing.checkpoint > lattice.last_checkpoint().0 {
+        return None;
+    } else if missing.checkpoint > 0 {
+        // The ledger admits a backlog well before it has anchored it. So a gateway that has part of one lacks blocks from
+        // long before its last checkpoint.
+        let end = held_at(missing.checkpoint)?;
+        let earliest = (end as usize).saturating_sub(MOST_SEARCHED * missing.blocks.len()) as u32;
+        start = start.max(earliest.max(lattice.store().archived()).min(end));
+        is_anchored.resize(end.saturating_sub(start) as usize, false);
+        for number in (1..=missing.checkpoint).rev().take_while(|number| held_at(*number) > Some(start)) {
+            lattice
+                .heads_anchored_by(number)
+                .into_iter()
+                .for_each(|head| mark_chain(lattice, head, start, &mut is_anchored));
+        }
     }
     let older = missing.blocks.iter().copied().take_while(|at| at.0 < start);
-    let newer = lattice.refs(start..missing.mark).filter(|at| !lattice.is_void(*at));
-    Some(missing.with(older.chain(newer).collect()))
+    let is_wanted = |at: &Ref| !lattice.is_void(*at) && is_anchored.get((at.0 - start) as usize) != Some(&true);
+    Some(missing.with(older.chain(lattice.refs(start..missing.mark).filter(is_wanted)).collect()))
+}
+
+/// Marks a block and those before it. `marks` begins with the block at `start`.
+fn mark_chain(lattice: &Lattice<impl BlockStore>, head: Ref, start: u32, marks: &mut [bool]) {
+    let chain = std::iter::successors(Some(head), |at| lattice.fields(*at).prev);
+    for place in chain.map_while(|at| at.0.checked_sub(start)) {
+        match marks.get_mut(place as usize) {
+            Some(true) => return,
+            Some(mark) => *mark = true,
+            None => {}
+        }
+    }
 }
 
 /// Whether a gateway can read a backlog's bundles, and lacks most of what they have.

@@ -72,7 +72,11 @@ pub(super) enum Phase {
     #[default]
     Idle,
     /// The peer has started a session, and we are not ready to join it yet.
-    Invited(Vec<reconcile::Message>),
+    Invited {
+        early: Vec<reconcile::Message>,
+        /// The lattice's length then.
+        held: u32,
+    },
     Reconciling {
         reconciliation: Box<Reconciliation>,
         /// Whether this end started it. The session's number does not say, since a peer can choose any.
@@ -172,7 +176,7 @@ impl Session {
     pub fn leads_reconciliation(&self) -> Option<bool> {
         match self.phase {
             Phase::Reconciling { leads, .. } => Some(leads),
-            Phase::Idle | Phase::Invited(_) => None,
+            Phase::Idle | Phase::Invited { .. } => None,
         }
     }
 
@@ -193,9 +197,9 @@ impl Session {
 
     /// Joins the session that the peer has started.
     pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Result<(), Unexpected> {
-        let Phase::Invited(messages) = std::mem::take(&mut self.phase) else { return Ok(()) };
+        let Phase::Invited { early, .. } = std::mem::take(&mut self.phase) else { return Ok(()) };
         self.begin(cx, mark, Reconciliation::follow(mark), false);
-        messages.into_iter().try_for_each(|message| self.reconcile(cx, Some(message)).map(drop))
+        early.into_iter().try_for_each(|message| self.reconcile(cx, Some(message)).map(drop))
     }
 
     /// Leaves the current session, and awaits nothing more of it. A bundle that is on its way in carries on.
@@ -212,9 +216,15 @@ impl Session {
     }
 
     /// The peer has started the session with this number.
-    pub fn invite(&mut self, id: u32) {
+    pub fn invite<S: BlockStore>(&mut self, cx: &Context<S>, id: u32) {
         self.reset(id);
-        self.phase = Phase::Invited(Vec::new());
+        self.phase = Phase::Invited { early: Vec::new(), held: cx.lattice.len() };
+    }
+
+    /// How many blocks have come while the peer has waited for us to join.
+    pub fn blocks_since_invitation<S: BlockStore>(&self, cx: &Context<S>) -> usize {
+        let Phase::Invited { held, .. } = self.phase else { return 0 };
+        cx.lattice.len().saturating_sub(held) as usize
     }
 
     /// Notes that a frame of the current session has come.
@@ -248,14 +258,14 @@ impl Session {
         message: Option<reconcile::Message>,
     ) -> Result<Option<Description>, Unexpected> {
         let (reconciliation, has_counted, early_request) = match &mut self.phase {
-            Phase::Invited(early) if early.len() < MOST_EARLY_FRAMES => {
+            Phase::Invited { early, .. } if early.len() < MOST_EARLY_FRAMES => {
                 early.extend(message);
                 return Ok(None);
             }
             Phase::Reconciling { reconciliation, has_counted, early_request, .. } => {
                 (reconciliation, has_counted, *early_request)
             }
-            Phase::Idle | Phase::Invited(_) => return Err(Unexpected),
+            Phase::Idle | Phase::Invited { .. } => return Err(Unexpected),
         };
         let replies = match message {
             Some(message) => reconciliation.receive(cx.lattice, message),

@@ -3,7 +3,7 @@
 
 use kestrel_lattice::{BlockStore, Lattice};
 
-use super::admission::SOURCES;
+use super::admission::{MOST_RECONCILING, SOURCES};
 use super::job::{Job, Outcome};
 use super::machine::{Download, Phase, Upload};
 use super::pack::{self, Order, Packed};
@@ -13,9 +13,6 @@ use crate::bundle::Error;
 use crate::reconcile::{self, Asker};
 use crate::transfer::{Fate, PieceStore};
 use crate::{Peer, Role, Timer};
-
-/// One key's open reconciliations may cover so many accounts between them, unless it has only one.
-const RECONCILED_ACCOUNTS: u32 = 400_000;
 
 impl<D: PieceStore> Sessions<D> {
     /// Does what is due. Call it after each batch of events, and when the clock's wake-up comes.
@@ -119,18 +116,20 @@ impl<D: PieceStore> Sessions<D> {
         trigger.pause_gossip |= is_bringing;
         trigger.has_withheld = session.has_withheld;
         trigger.observe(cx, digest, last_uplink);
+        trigger.watch_finality(cx, session.is_idle());
         if session.has_timed_out(cx.clock, trigger.theirs.is_some_and(|status| status.busy)) {
             self.abort(cx, peer);
         }
         // An honest peer keeps to the same limit, so it does this only while an earlier link of its is dying.
-        if matches!(self.links[&peer].session.phase, Phase::Invited(_)) && !self.key_may_reconcile(cx, peer, false) {
+        if matches!(self.links[&peer].session.phase, Phase::Invited { .. }) && !self.key_may_reconcile(cx, peer, false)
+        {
             self.abort(cx, peer);
         }
 
         let Link { session, trigger, .. } = &self.links[&peer];
         let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
         let is_crowded = self.admission.as_ref().is_some_and(|admission| admission.is_crowded);
-        let joins = matches!(session.phase, Phase::Invited(_)) && is_steady && !is_crowded && trigger.may_join(cx);
+        let joins = matches!(session.phase, Phase::Invited { .. }) && is_steady && !is_crowded && trigger.may_join(cx);
         let joins = joins && self.has_room_to_reconcile(cx, peer, false);
         let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
         let is_free = is_free && self.has_room_to_reconcile(cx, peer, true);
@@ -147,13 +146,15 @@ impl<D: PieceStore> Sessions<D> {
         let earlier = earlier.filter(|_| !std::mem::replace(has_rewound, true));
         let mark = earlier.unwrap_or(cx.lattice.len());
         cx.out.extend(earlier.is_none().then_some(Output::Started(peer)));
-        trigger.started(cx.clock.now());
+        trigger.started(cx.clock.now(), mark);
         // A session that speaks of an earlier moment leaves out every block since, so another must follow it.
         trigger.is_owed = earlier.is_some();
         if trigger.is_to_ledger() {
             self.last_uplink = cx.clock.now();
         }
-        if starts {
+        // The feed has brought a gateway much since it invited us, and its reconciliation would call all that missing.
+        let is_outdated = self.admission.is_some() && session.blocks_since_invitation(cx) > cx.config.large_blocks / 2;
+        if starts || is_outdated {
             let mut key = reconcile::Key::default();
             self.secrets.fill(&mut key);
             let asker = match Role::of(cx.lattice.network(), &session.address) {
@@ -175,15 +176,26 @@ impl<D: PieceStore> Sessions<D> {
     /// or two devices could each wait for the other to join.
     fn has_room_to_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
         let open = self.links.values().filter(|link| link.session.leads_reconciliation() == Some(leads));
-        // The ledger has memory for all its gateways, and admission control besides.
-        (self.admission.is_some() || open.count() < 3 * reconciliations_a_key(cx.lattice))
-            && self.key_may_reconcile(cx, peer, leads)
+        let has_room = if self.admission.is_some() {
+            !self.is_ledger_full(cx)
+        } else {
+            open.count() < 3 * reconciliations_a_key(cx)
+        };
+        has_room && self.key_may_reconcile(cx, peer, leads)
+    }
+
+    /// Gateways that stall must not keep the others out, so only the recent reconciliations count.
+    fn is_ledger_full<S: BlockStore>(&self, cx: &Context<S>) -> bool {
+        let open = self.links.values().filter(|link| link.session.leads_reconciliation().is_some());
+        let started = open.filter_map(|link| link.trigger.started_at);
+        started.filter(|at| !cx.clock.expired(Timer::SlowReconciliation, *at)).count()
+            >= MOST_RECONCILING * reconciliations_a_key(cx)
     }
 
     fn key_may_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
         let address = self.links[&peer].session.address;
         let sessions = self.links.values().map(|link| &link.session).filter(|session| session.address == address);
-        sessions.filter(|it| it.leads_reconciliation() == Some(leads)).count() < reconciliations_a_key(cx.lattice)
+        sessions.filter(|it| it.leads_reconciliation() == Some(leads)).count() < reconciliations_a_key(cx)
     }
 
     /// Whether a session that is due had better start later.
@@ -215,15 +227,18 @@ impl<D: PieceStore> Sessions<D> {
             Download::Transferring(_, it) => is_alike(it.blocks) && !cx.clock.expired(Timer::OtherHolders, it.at),
             Download::Idle | Download::Missing(_) => false,
         };
-        // The ledger asks all. Near-duplicates are then fetched once, and equal bundles over all their links together.
-        let asks_all = self.admission.is_some() && blocks as usize > cx.config.large_blocks;
-        if !asks_all && is_much(blocks) && self.links.values().any(may_bring_it) {
+        // Neighbours mostly have the same news, but each gateway has its own catchment's, and so the ledger asks all. Large
+        // near-duplicates are then fetched once, and equal bundles over all their links together.
+        let is_ledger = self.admission.is_some();
+        let may_overlap = !is_ledger && is_much(blocks);
+        if may_overlap && self.links.values().any(may_bring_it) {
             return;
         }
-        let is_needless =
-            is_much(blocks) && self.is_stale(cx, peer, blocks) || self.transfers.is_bringing(cx.clock, peer);
+        let compares_manifests = is_ledger && blocks as usize > cx.config.large_blocks;
+        let is_needless = may_overlap && self.is_stale(cx, peer, blocks)
+            || !compares_manifests && self.transfers.is_bringing(cx.clock, peer);
         let can_take = cx.health.has_room && cx.budgets.bundles.left(cx.clock.now(), &session.address) > 0;
-        let request = match can_take && (asks_all || !is_needless) {
+        let request = match can_take && !is_needless {
             false => Request::Nothing,
             true if self.links.len() > 1 || self.admission.is_some() => Request::Manifest,
             true => Request::Bundle,
@@ -287,7 +302,8 @@ impl<D: PieceStore> Sessions<D> {
         let is_packing = matches!(session.upload, Upload::Queued(..) | Upload::Packing);
         // A gateway that has restarted would start a session before its news of its bundle had been answered.
         let is_bringing = || trigger.theirs.is_none() || self.transfers.is_bringing(cx.clock, peer);
-        admission.is_holding || admission.is_crowded || is_packing || is_bringing()
+        let awaits_turn = matches!(session.phase, Phase::Invited { .. }) && self.is_ledger_full(cx);
+        admission.is_holding || admission.is_crowded || is_packing || awaits_turn || is_bringing()
     }
 
     /// A gateway whose bundle is all here has no news, though its link is new and no session has shown that.
@@ -302,8 +318,8 @@ impl Link {
     }
 }
 
-fn reconciliations_a_key(lattice: &Lattice<impl BlockStore>) -> usize {
-    (RECONCILED_ACCOUNTS / lattice.store().addresses().max(1)).max(1) as usize
+fn reconciliations_a_key<S: BlockStore>(cx: &Context<S>) -> usize {
+    (cx.config.reconciled_accounts / cx.lattice.store().addresses().max(1)).max(1) as usize
 }
 
 fn digest<S: BlockStore>(lattice: &Lattice<S>) -> [u8; 8] {

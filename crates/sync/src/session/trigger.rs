@@ -66,7 +66,7 @@ struct FinalityWatch {
     from: u32,
     /// Since when it has been the oldest.
     since: Option<Duration>,
-    /// Whether one has been overdue since the last session started.
+    /// Whether that has been so for too long. It ends if the block becomes final before a session can start.
     is_overdue: bool,
 }
 
@@ -112,9 +112,6 @@ impl Trigger {
 
     /// Compares the two statuses. `last_uplink` is when this device last reconciled with the ledger, on any link.
     pub fn observe<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8], last_uplink: Duration) {
-        if matches!(self.link, LinkKind::ToLedger | LinkKind::Circuit) {
-            self.finality.observe(cx.clock, cx.lattice);
-        }
         let (Some(theirs), now) = (self.theirs, cx.clock.now()) else { return };
         self.is_put_off = self.is_to_ledger() && cx.health.is_behind && (self.is_put_off || theirs.busy);
         if self.digests.0 != digest {
@@ -130,6 +127,17 @@ impl Trigger {
         if is_level && self.started_at.is_none() && self.is_uplink() {
             let started_at = if self.is_to_ledger() { last_uplink } else { now };
             (self.pause_gossip, self.is_owed, self.started_at) = (false, false, Some(started_at));
+        }
+    }
+
+    /// Looks for a block that the gossip seems to have dropped. One that the ledger has told the gossip to hold back is not
+    /// late, or a session that has had to wait would be the reason for the next.
+    pub fn watch_finality<S: BlockStore>(&mut self, cx: &Context<S>, is_idle: bool) {
+        if self.is_to_ledger() && (!is_idle || self.theirs.is_some_and(|theirs| theirs.pause_gossip)) {
+            self.finality.since = None;
+        }
+        if matches!(self.link, LinkKind::ToLedger | LinkKind::Circuit) {
+            self.finality.observe(cx.clock, cx.lattice);
         }
     }
 
@@ -160,10 +168,14 @@ impl Trigger {
         self.has_backed_off(cx, 0)
     }
 
-    pub fn started(&mut self, now: Duration) {
+    /// A session about the blocks below `mark` has started.
+    pub fn started(&mut self, now: Duration, mark: u32) {
         (self.started_at, self.is_owed, self.digests_at_start) = (Some(now), false, self.digests);
         (self.due_since, self.still_since, self.apart_since) = (None, None, None);
-        self.finality.is_overdue = false;
+        if self.finality.is_overdue {
+            // One session covers all that is here, and a block that can never be final is worth no second.
+            self.finality = FinalityWatch { from: mark.max(self.finality.from), since: None, is_overdue: false };
+        }
     }
 
     /// A session has come to nothing. The gossip does what it can until the next.
@@ -225,9 +237,6 @@ impl FinalityWatch {
         if open != Some(*from) || since.is_none() {
             (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| clock.now()));
         }
-        if since.is_some_and(|since| clock.expired(Timer::OverdueBlock, since)) {
-            // One session covers all that is here, and a block that can never be final is worth no second.
-            (*from, *since, *is_overdue) = (lattice.len(), None, true);
-        }
+        *is_overdue = since.is_some_and(|since| clock.expired(Timer::OverdueBlock, since));
     }
 }

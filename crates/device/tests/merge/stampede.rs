@@ -1,0 +1,175 @@
+//! All gateways need the ledger at once. Its work must grow no faster than their number. `bench/stampede.py` has the full size.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use kestrel_device::{Message, SettlementState};
+use kestrel_lattice::StoredProof;
+use kestrel_sync::session::{self, Delivery, Frame};
+use kestrel_sync::{Config, feed};
+
+use super::SHARED;
+use super::rig::{History, Mesh, SLOW};
+use super::uplinks::{anchor, anchor_up_to};
+
+const LEDGER: usize = 0;
+const GATEWAYS: usize = 20;
+
+/// A ledger and gateways, with no links yet.
+fn star(ledger: &History, gateways: &[History]) -> Mesh {
+    let mut mesh = Mesh::new(&Vec::from_iter([ledger].into_iter().chain(gateways).map(Some)));
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    mesh
+}
+
+/// Each gateway has half a minute of its own catchment's peak.
+fn catchments(count: usize) -> Vec<History> {
+    Vec::from_iter((0..count as u64).map(|number| SHARED.trade(40 + 18 * number..58 + 18 * number, 115)))
+}
+
+/// Collects what `pick` finds in the messages from now on.
+fn record<T: Ord + 'static>(
+    mesh: &mut Mesh,
+    pick: impl Fn(usize, &Message) -> Option<T> + 'static,
+) -> Rc<RefCell<BTreeSet<T>>> {
+    let found = Rc::new(RefCell::new(BTreeSet::new()));
+    let (list, mut meddle) = (found.clone(), std::mem::replace(&mut mesh.meddler, Box::new(|_, it| vec![it])));
+    mesh.meddler = Box::new(move |from, message| {
+        list.borrow_mut().extend(pick(from, &message));
+        meddle(from, message)
+    });
+    found
+}
+
+/// A gateway, and the number of a session whose reconciliation has ended there.
+fn reconciliation(from: usize, message: &Message) -> Option<(usize, u32)> {
+    match message {
+        Message::Session(session::Message::Frame(number, Frame::Request(_))) if from != LEDGER => Some((from, *number)),
+        _ => None,
+    }
+}
+
+fn is_frame(message: &Message) -> bool {
+    matches!(message, Message::Session(session::Message::Frame(..)))
+}
+
+fn is_settled(mesh: &mut Mesh) -> bool {
+    anchor(mesh);
+    mesh.agrees() && mesh.phones.iter().all(|phone| phone.lattice().provisional() == 0)
+}
+
+/// So many gateways that are linked to the ledger, and have the enrolments as final.
+fn settled_star(gateways: usize) -> Mesh {
+    let mut mesh = star(&SHARED, &vec![SHARED.clone(); gateways]);
+    (1..=gateways).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(|mesh| is_settled(mesh) && mesh.now.as_secs() >= 20);
+    mesh
+}
+
+#[test]
+fn gateways_with_news_of_their_own_each_need_one_reconciliation() {
+    let mut mesh = star(&SHARED, &catchments(GATEWAYS));
+    let reconciliations = record(&mut mesh, reconciliation);
+    (1..=GATEWAYS).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(|mesh| mesh.phones[LEDGER].lattice().len() as usize == SHARED.blocks.len() + GATEWAYS * 230);
+    assert_eq!(reconciliations.take().len(), GATEWAYS);
+}
+
+#[test]
+fn the_ledger_opens_twelve_reconciliations_at_once_and_those_that_stall_keep_no_other_out() {
+    let (mut mesh, opened) = (star(&SHARED, &catchments(GATEWAYS)), Rc::new(Cell::new(0)));
+    mesh.phones[LEDGER].set_config(Config { reconciled_accounts: 400, ..Config::DEFAULT });
+    let counter = opened.clone();
+    mesh.meddler = Box::new(move |from, message| {
+        counter.set(counter.get() + usize::from(from == LEDGER && is_frame(&message)));
+        if is_frame(&message) { vec![] } else { vec![message] }
+    });
+    (1..=GATEWAYS).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    for (seconds, expected) in [(20, 12), (50, GATEWAYS)] {
+        mesh.until(|mesh| mesh.now.as_secs() >= seconds);
+        assert_eq!(opened.get(), expected);
+    }
+}
+
+#[test]
+fn a_payment_that_a_slow_session_has_held_back_calls_for_no_second_session() {
+    let (mut mesh, is_stalled) = (settled_star(1), Rc::new(Cell::new(true)));
+    mesh.cut_off(1);
+    mesh.pay(1).unwrap();
+    let (stalls, mut held) = (is_stalled.clone(), Vec::new());
+    mesh.meddler = Box::new(move |from, message| {
+        if from == LEDGER || matches!(message, Message::Session(session::Message::Status(_))) && stalls.get() {
+            return vec![message];
+        }
+        held.push(message);
+        if stalls.get() { vec![] } else { std::mem::take(&mut held) }
+    });
+    let reconciliations = record(&mut mesh, reconciliation);
+    mesh.join(LEDGER, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() >= 30);
+    mesh.pay(1).unwrap();
+    mesh.until(|mesh| mesh.now.as_secs() >= 80);
+    is_stalled.set(false);
+    mesh.until(|mesh| is_settled(mesh) && mesh.now.as_secs() >= 120);
+    assert_eq!(reconciliations.take().len(), 1);
+}
+
+#[test]
+fn gateways_that_have_fallen_behind_at_different_checkpoints_share_their_steps() {
+    let mut mesh = settled_star(8);
+    let trade = SHARED.trade(40..400, 640);
+    for (gateway, blocks) in (1..).zip(trade.blocks[SHARED.blocks.len()..].chunks(20)) {
+        mesh.phones[LEDGER].admit(|lattice| {
+            blocks.iter().for_each(|(_, id, block)| _ = lattice.insert(id, block, Some(&StoredProof::default())));
+            lattice.update();
+        });
+        anchor(&mut mesh);
+        if gateway <= 8 {
+            mesh.until(|mesh| mesh.phones[gateway].lattice().len() == mesh.phones[LEDGER].lattice().len());
+            mesh.cut_off(gateway);
+        }
+    }
+    let steps = record(&mut mesh, |_, message| match message {
+        Message::Feed(feed::Message::Delta(after, _)) => Some(*after),
+        _ => None,
+    });
+    (1..=8).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(is_settled);
+    // One for each gateway's start, and then those that all share.
+    assert!((8..=16).contains(&steps.borrow().len()), "{steps:?}");
+}
+
+#[test]
+fn gateways_share_the_rest_of_a_backlog_after_they_and_the_ledger_have_restarted() {
+    let valley = |history: &History, i: u64| history.trade(50 * i..50 * (i + 1), 1500);
+    let all = (0..8).fold(SHARED.clone(), |history, i| valley(&history, i));
+    let mut mesh = star(&all, &[4, 5, 6, 7].map(|i| valley(&SHARED, i)));
+    let config = Config { large_blocks: 400, bundle_blocks: 8000, ..Config::DEFAULT };
+    mesh.phones[LEDGER].set_config(config);
+    while mesh.phones[LEDGER].lattice().provisional() > 0 {
+        anchor_up_to(&mut mesh, 1000);
+    }
+    for gateway in 1..=4 {
+        mesh.join(LEDGER, gateway, SLOW);
+        mesh.until(|mesh| {
+            mesh.phones[gateway].lattice().last_checkpoint().0 > 4 && !mesh.phones[gateway].is_admitting()
+        });
+        mesh.restart(gateway);
+    }
+    mesh.restart(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    mesh.phones[LEDGER].set_config(config);
+    // A real backlog is too long for steps.
+    mesh.meddler = Box::new(|_, message| if matches!(message, Message::Feed(_)) { vec![] } else { vec![message] });
+    let bundles = record(&mut mesh, |_, message| match message {
+        Message::Session(session::Message::Frame(_, Frame::Answer { bundle: Delivery::Transfer(manifest), .. })) => {
+            Some(manifest.id())
+        }
+        _ => None,
+    });
+    (1..=4).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(is_settled);
+    assert!((1..=3).contains(&bundles.borrow().len()), "{bundles:?}");
+}
