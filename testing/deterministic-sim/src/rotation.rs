@@ -93,7 +93,10 @@ impl World {
         let prev = side.checkpoints_numbered(number).next().expect("it is counted").prev;
         let key = &self.hosts[self.plan.wallets].identity.key;
         let rival = Checkpoint::sign(side.network(), key, number, prev, Vec::new());
-        side.insert_checkpoint(&rival);
+        // A checkpoint that only records a closing order has no heads either, and so is the very same.
+        if !side.insert_checkpoint(&rival) {
+            return None;
+        }
         side.update();
         trace!(self, "THE LEDGER'S KEY SIGNS CHECKPOINT {number} AGAIN");
         self.coverage.note(Event::Equivocation);
