@@ -12,6 +12,9 @@ use super::verify::check_checkpoints;
 use super::{Decoded, Error, Verified, extras};
 use crate::cap::Reserves;
 
+/// The entries that have gone in are freed about so many times, since each time moves all the others.
+const FREEINGS: usize = 16;
+
 /// What a bundle added: what it held, less what had arrived by then.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Admitted {
@@ -233,6 +236,7 @@ impl Admission {
         if slice == 0 {
             self.is_partly_in = true;
             lattice.begin_merge(before);
+            self.free_inserted_entries();
         }
         lattice.update();
         // What this bundle anchors of those accounts must not make their refusal lapse.
@@ -241,6 +245,14 @@ impl Admission {
             (0, _) => Ok(None),
             (_, None) => Ok(Some(self.admitted)),
             (_, Some(_)) => Err(Error::ReplacedKey),
+        }
+    }
+
+    /// The lattice grows by about as much as the inserted entries took, so a phone has no room for both.
+    fn free_inserted_entries(&mut self) {
+        let ([_, inserted, _], all) = (self.done, self.hashed.hashes.len());
+        if self.hashed.graph.bodies.entries.len() > all - inserted + all / FREEINGS {
+            self.hashed.drop_walked_entries();
         }
     }
 
@@ -282,7 +294,7 @@ impl Admission {
             }
         };
         let prev = locate(cursor.prev(hashed.graph.bases[segment]));
-        let body = match hashed.graph.bodies.entries[entry] {
+        let body = match cursor.entry(&hashed.graph) {
             Entry::Mint { amount: cents } => LocalBody::Mint { amount: amount(cents) },
             Entry::Send { to, amount: cents, minute } => {
                 let payee = &mut hashed.graph.accounts[to as usize];

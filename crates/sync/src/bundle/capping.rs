@@ -250,7 +250,7 @@ impl Hashed {
                 } else if lattice.find(&id).is_none() {
                     let prev = self.id(cursor.prev(self.graph.bases[segment]));
                     tally.add(lattice, &id, &prev.hash, cursor.source(&self.graph).is_some_and(is_unheld));
-                    if let Entry::Send { to, .. } = self.graph.bodies.entries[cursor.next as usize] {
+                    if let Entry::Send { to, .. } = cursor.entry(&self.graph) {
                         let payee = self.graph.accounts[to as usize].address;
                         if !opened.contains(&payee) {
                             tally.add_payee(lattice, payee);

@@ -78,6 +78,8 @@ pub(super) struct Cursor {
     pub next: u32,
     first_source: u32,
     next_source: u32,
+    /// How many entries before its next one [`Hashed::drop_walked_entries`] has dropped.
+    dropped: u32,
 }
 
 impl Graph {
@@ -115,6 +117,11 @@ impl Graph {
 }
 
 impl Cursor {
+    /// The next entry.
+    pub fn entry(&self, graph: &Graph) -> Entry {
+        graph.bodies.entries[(self.next - self.dropped) as usize]
+    }
+
     /// What the next entry follows.
     pub fn prev(&self, base: Target) -> Target {
         if self.next == self.start { base } else { Target::Entry(self.next - 1) }
@@ -122,7 +129,7 @@ impl Cursor {
 
     /// What the next entry claims.
     pub fn source(&self, graph: &Graph) -> Option<Target> {
-        match graph.bodies.entries[self.next as usize] {
+        match self.entry(graph) {
             Entry::Receive { source } => Some(Target::Entry(source)),
             Entry::ReceiveOutside => Some(graph.sources[self.next_source as usize]),
             Entry::Send { .. } | Entry::Mint { .. } => None,
@@ -130,7 +137,7 @@ impl Cursor {
     }
 
     pub fn advance(&mut self, graph: &Graph) {
-        self.next_source += u32::from(graph.bodies.entries[self.next as usize] == Entry::ReceiveOutside);
+        self.next_source += u32::from(self.entry(graph) == Entry::ReceiveOutside);
         self.next += 1;
     }
 }
@@ -157,6 +164,19 @@ impl Hashed {
     /// Frees what only checking needs, since the lattice is about to grow.
     pub fn shed(&mut self) {
         self.graph.accounts.iter_mut().for_each(|account| account.key = None);
+    }
+
+    /// Frees the entries that the cursors have passed. No other walk can follow.
+    pub fn drop_walked_entries(&mut self) {
+        let (entries, mut kept) = (&mut self.graph.bodies.entries, 0);
+        for cursor in &mut self.segments {
+            let (first, left) = (cursor.next - cursor.dropped, cursor.end - cursor.next);
+            entries.copy_within(first as usize..(first + left) as usize, kept as usize);
+            cursor.dropped = cursor.next - kept;
+            kept += left;
+        }
+        entries.truncate(kept as usize);
+        entries.shrink_to_fit();
     }
 
     pub fn segment_with(&self, entry: u32) -> usize {
@@ -216,7 +236,7 @@ impl Hashed {
             Some(Says::Purpose(purpose)) => Some(Box::new(*purpose)),
             Some(Says::Close(order)) => return Ok(Block::after(&prev, Body::Close(Box::new(*order)))),
         };
-        let body = match self.graph.bodies.entries[cursor.next as usize] {
+        let body = match cursor.entry(&self.graph) {
             Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)?, purpose },
             Entry::Send { to, amount: cents, minute } => {
                 Body::Send { to: self.graph.accounts[to as usize].address, amount: amount(cents)?, minute, purpose }
@@ -257,6 +277,7 @@ impl Hashed {
                 next: start,
                 first_source: sources,
                 next_source: sources,
+                dropped: 0,
             });
             sources += bodies.entries[span].iter().filter(|entry| **entry == Entry::ReceiveOutside).count() as u32;
         }
