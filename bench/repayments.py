@@ -86,24 +86,51 @@ def for_strangers(
             yield send
 
 
-def unpaid_losers(blocks: Iterable[rule.Block], repayments: Mapping[str, Repayment]) -> list[rule.Block]:
-    """The lost purchases that no winner discharges, and that winners do not repay in full."""
+def is_underpaid(
+    kind: Terms, sends: Iterable[rule.Block], repayments: Mapping[str, Repayment], keys: Mapping[str, str]
+) -> bool:
+    """Whether the winners with these terms are fewer than the orders that are known to have been signed."""
+    alike = {send.id: send for send in sends if terms(send, repayments) == kind}
+    ordered = [send for send in alike.values() if send.id not in repayments]
+    won = {send.id for send in alike.values() if send.verdict != "lost"}
+    paid = (won - repayments.keys()) | {repayments[id].send for id in won & repayments.keys()} - won
+    return len(paid) < max(1, len({keys[send.id] for send in ordered if send.id in keys}))
+
+
+def unpaid_losers(
+    blocks: Iterable[rule.Block], repayments: Mapping[str, Repayment], keys: Mapping[str, str]
+) -> list[rule.Block]:
+    """The lost purchases that winners do not repay in full, and that no winner truly discharges.
+
+    `keys` has the idempotency key of each send that a client was told of.
+    """
     sends = [block for block in blocks if block.kind == "send"]
-    settled: Counter[str] = Counter()
-    for send in sends:
-        if send.id in repayments and send.verdict != "lost":
-            settled[repayments[send.id].send] += rule.MOST_MONEY if is_discharge(send.id, repayments) else send.amount
+    repaid: Counter[str] = Counter()
+    discharged = set()
+    for send in (send for send in sends if send.id in repayments and send.verdict != "lost"):
+        if is_discharge(send.id, repayments):
+            discharged.add(repayments[send.id].send)
+        else:
+            repaid[repayments[send.id].send] += send.amount
     lost = [send for send in sends if send.verdict == "lost" and send.id not in repayments and send.to != send.account]
-    return [send for send in lost if settled[send.id] < send.amount]
+    return [
+        send
+        for send in lost
+        if repaid[send.id] < send.amount
+        and (send.id not in discharged or is_underpaid(terms(send, repayments), sends, repayments, keys))
+    ]
 
 
 def never_repaid(
-    blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment], payers: Container[str]
+    blocks: Mapping[str, rule.Block],
+    repayments: Mapping[str, Repayment],
+    payers: Container[str],
+    keys: Mapping[str, str],
 ) -> Iterator[rule.Block]:
     """The unpaid losers of those payers who have money."""
     balances: Counter[str] = Counter()
     for block in blocks.values():
         balances[block.account] += rule.change(block, block)
-    for loser in unpaid_losers(blocks.values(), repayments):
+    for loser in unpaid_losers(blocks.values(), repayments, keys):
         if loser.account in payers and balances[loser.account]:
             yield loser

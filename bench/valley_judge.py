@@ -181,7 +181,8 @@ class Judge:
             if rivals != ["applied", "lost"]:
                 yield 71, "a double spend has not one winner and one loser", self.sends[cheat]
         yield from ((110, "repaid too much", it) for it in repayments.paid_twice(end, self.record.repayments, ordered))
-        unpaid = repayments.never_repaid(end, self.record.repayments, self.cheats)
+        keys = {call["told"]["id"]: call["order"] for call in self.sightings}
+        unpaid = repayments.never_repaid(end, self.record.repayments, self.cheats, keys)
         yield from ((110, "never repaid", it) for it in unpaid)
 
     def last_answers(self) -> Iterator[Breach]:

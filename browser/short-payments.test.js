@@ -7,6 +7,18 @@ import { Rig, sees, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 
+/** A phone that is restored with an empty browser lists the repaid loss, and does not announce it. */
+async function checkRestoredStall(rig, stall, gateway) {
+  await until(async () => (await stall.call("wallet")).money.final === 2501);
+  await stall.stop();
+  await stall.start([gateway]);
+  await stall.ready();
+  const till = await rig.open(stall.link);
+  await sees(till, ".history .rejected .why", "Nothing is owed");
+  await till.waitForFunction(() => Object.keys(localStorage).some((key) => key.includes("recovered")));
+  assert.equal(await till.locator("#flips .flip").count(), 0);
+}
+
 for (const trigger of [true, false]) {
   // In the control she orders it again in a browser that has never shown the first payment.
   test(`${trigger ? "trigger" : "control"}: the page asks before it pays a short payment again`, async (t) => {
@@ -43,5 +55,6 @@ for (const trigger of [true, false]) {
     await until(async () => (await stall.call(`payments/${id}`)).owed === 0);
     await until(async () => (await stall.call("history")).payments.some((it) => it.repays && it.claimed));
     assert.equal((await stall.call("wallet")).money.balance, 2501);
+    if (trigger) await checkRestoredStall(rig, stall, west);
   });
 }

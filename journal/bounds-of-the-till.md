@@ -19,7 +19,7 @@ A fault test showed why not: an unclaimed payment from before a lost disk could 
 **An independent test of the fix** found three more faults, which `regressions/tills.py` keeps.
 - We had thought that a cheat gained nothing by a note for a payment that came during the catch-up. He did in one run of eleven, with an unchanged wallet, which may have been B9 itself. To be safe, only the owner can count one, unless the request is from before the start.
 - A batched payment is unclaimed until after a restart, and so passed for new. A request now records which payments were unclaimed when it was opened.
-- The payer counted a rejected part, and the till counted neither that nor its repayment. The repayment now counts. What was recovered of a part still does not.
+- The payer counted a rejected part, and the till counted neither that nor its repayment. The repayment now counts. So does [what was recovered](repaid-at-the-stall.md).
 
 **What remains.** A payment that is claimed before a restart, while no client asks the till, may be old for all that the till knows, and is pointed out as such.
 Over 1,024 notes that are all ahead of their payments still push out the oldest of them.

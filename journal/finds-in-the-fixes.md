@@ -18,7 +18,7 @@ These are the other two. Causes were read in the code. The open ones are expecte
 | A voided cash-out left the wrong sum owed. | Its retirement is repeated under the new key. | [Fixed](voided-cash-outs.md) |
 
 ## Checks that they found weaker, and that still are
-- `bench/repayments.py`, `bench/standings.py` and `kestrel sim` believe any discharge. The deterministic simulation checks them, but its owners answer from the oracle.
+- The deterministic simulation checks discharges, but its owners answer from the oracle.
 - No checker judges the wait for finality. The simulation's bound on compensation allows an heir's whole income for each debtor.
 - The simulation of devices has notaries that always answer and start empty. `bench/history.py` always gives `--trust-notaries`, and excuses a 409 for any send that ends short.
 - A test of PostgreSQL lost its check of a failing read.

@@ -79,6 +79,59 @@ def repaid_part_leaves_a_sale_that_cannot_be_finished(binary: Path, trigger: boo
 
 
 @case
+def recovered_part_leaves_a_sale_that_cannot_be_finished(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A customer pays 5.00 of a request for 20.00, and later the other 15.00. With the trigger 2.00 of the first part
+    came from a send that loses, so 3.00 is recovered, and her wallet tops up the rest."""
+    with running(binary, "p-s p-G s-G x-p x'-G", grants={"p": 300}) as mesh:
+        payer, stall, funder, copy, gateway = mesh["p s x x' G"]
+        mesh.cut("p-G s-G")
+        income = funder.pay(payer, 200)
+        need(lambda: payer.entry(income).get("claimed"), "claim")
+        name = show_request(stall, payer, "rice", 2000)
+        part = payer.pay(stall, 500, request=name)
+        need(lambda: till(stall, "rice", 2000)["paid"] == 500, "first part")
+        if trigger:
+            copy.see_final(copy.pay(gateway, 30))
+        copy.kill()
+        mesh.heal()
+        stall.see_final(part)
+        has(stall, GRANT + 500)
+        payer.see_final(gateway.pay(payer, 1500))
+        has(payer, 1500)
+        payer.pay(stall, 1500, request=name)
+        has(stall, GRANT + 2000)
+        sale = poll(lambda: till(stall, "rice", 2000), lambda it: it.get("advice") == "accept", 20)
+        seen = f"the stall has 2000, and her till says {sale['paid']} and {sale['advice']}"
+        return (sale["paid"], sale["advice"]) == (2000, "accept"), seen
+
+
+@case
+def withheld_repayment_completes_a_sale(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A customer's first part of 5.00 loses, and her other 15.00 is final. Her wallet then repays the first.
+    With the trigger the ledger is down by then, so the stall withholds that."""
+    with running(binary, "p-s p-G s-G p'-G p'-s") as mesh:
+        payer, copy, stall, gateway = mesh["p p' s G"]
+        mesh.cut("p-G s-G p'-s")
+        name = show_request(stall, payer, "rice", 2000)
+        part = payer.pay(stall, 500, request=name)
+        need(lambda: till(stall, "rice", 2000)["paid"] == 500 and stall.entry(part).get("claimed"), "first part")
+        payer.kill()
+        rest = copy.pay(stall, 1500, request=name)
+        copy.see_final(rest)
+        mesh.cut("p'-G")
+        mesh.heal("s-G")
+        stall.see_final(part)
+        need(lambda: gateway.payment(part).get("verdict") == "lost", "loser in town")
+        if trigger:
+            mesh.nodes["L"].kill()
+        mesh.heal()
+        need(lambda: till(stall, "rice", 2000).get("paid") == 2000, "repayment")
+        advice = poll(lambda: till(stall, "rice", 2000), lambda it: it["advice"] == "accept", 20)["advice"]
+        lost = stall.money()["lost"]
+        return (advice, lost) == (("wait", 500) if trigger else ("accept", 0)), f"her till says {advice}; lost {lost}"
+
+
+@case
 def full_stall_counts_an_old_payment_that_came_while_it_caught_up(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A cut-off full stall has served a payment with no note, and restarts. Its payer repeats his order with her new
     request, and shows its code before she is ready. With the trigger her disk is an old one."""

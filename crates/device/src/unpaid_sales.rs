@@ -67,8 +67,9 @@ fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId
             spare = spare.saturating_add(cents);
         }
     }
-    for lacks in unpaid.values_mut() {
-        let covered = spare.min(*lacks);
+    for (loser, lacks) in &mut unpaid {
+        // What the blocks show as owed counts anyway, so spare money is for the rest.
+        let covered = spare.min(lacks.saturating_sub(view.owing(loser).owed));
         (spare, *lacks) = (spare - covered, *lacks - covered);
     }
     unpaid.retain(|_, lacks| *lacks > 0);

@@ -601,6 +601,61 @@ fn every_falsely_discharged_part_of_a_sale_stays_a_loss() {
     }
 }
 
+/// Of three sales the first is retried. The payer's answers, or an earlier version, leave the discharge on the third.
+#[test]
+fn a_stall_counts_a_loss_once_though_the_payer_has_discharged_another_at_its_price() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        drop_tags(&mut mesh);
+        mesh.join(PAYER, STALL);
+        mesh.wait(10);
+        let lost = ["rice", "oil", "tea"].map(|key| {
+            let request = RequestName::of_key(key.as_bytes());
+            rows(&mut mesh, STALL);
+            mesh[STALL].open_request(request);
+            let send = pay_sale(&mut mesh, key, 0);
+            mesh.wait(10);
+            rows(&mut mesh, STALL);
+            assert!(mesh[STALL].answer_request(request, &send));
+            send
+        });
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        let retry = pay_sale(&mut mesh, "rice", 1);
+        pay_for_good(&mut mesh, PAYER, GATEWAY, BALANCE - PRICE - 1000);
+        hamlet_comes_to_town(&mut mesh);
+        rows(&mut mesh, STALL);
+        assert!(mesh[STALL].answer_request(RequestName::of_key(b"rice"), &retry));
+        tap(&mut mesh, PAYER, &lost[1]).unwrap();
+        mesh[PAYER].decline_debt(&lost[2]).unwrap();
+        mesh.wait(60);
+        assert_eq!(arrears(&mesh, PAYER), 2 * PRICE - 1000, "{kinds}");
+        assert_eq!(lost_by_stall(&mut mesh), 2 * PRICE - 1000, "{kinds}");
+    }
+}
+
+fn lost_by_stall(mesh: &mut Mesh) -> u64 {
+    rows(mesh, STALL);
+    mesh[STALL].owner().unwrap().history().money().lost
+}
+
+#[test]
+fn a_repayment_that_the_stall_withholds_ends_no_loss_until_it_is_final() {
+    for kinds in ["LGFFF", "LGFlF"] {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, 1);
+        mesh.cut_off(PAYER);
+        hamlet_comes_to_town(&mut mesh);
+        mesh.is_settling = false;
+        mesh.chain(&[GATEWAY, PAYER, STALL]);
+        mesh.wait(90);
+        let rows = rows(&mut mesh, STALL);
+        assert!(rows.iter().any(|row| row.repays == Some(lost) && row.state.moved == PRICE && !row.state.claimed));
+        assert_eq!(lost_by_stall(&mut mesh), PRICE, "{kinds}");
+        mesh.is_settling = true;
+        mesh.within(60, |mesh| lost_by_stall(mesh) == 0);
+    }
+}
+
 /// The payer's wallet never gets its notes back.
 #[test]
 #[should_panic(expected = "the payer is not flagged")]

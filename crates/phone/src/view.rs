@@ -145,6 +145,10 @@ pub struct HistoryEntry {
     pub due: u64,
     /// If it is rejected, the cents that repayments or a retry have moved in its place.
     pub repaid: u64,
+    /// The part of `repaid` that the owner's wallet leaves unclaimed until it is final. It still counts as lost.
+    pub repaid_withheld: u64,
+    /// Whether this device has seen it flip since it started.
+    pub has_flipped: bool,
     /// If it is a repayment, the id of the rejected payment that it makes good. It then buys nothing.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
@@ -367,6 +371,8 @@ impl<'a> View<'a> {
             owed: state.owing.owed,
             due: state.owing.due,
             repaid: state.owing.repaid,
+            repaid_withheld: state.repaid_withheld,
+            has_flipped: row.has_flipped,
             repays,
             time: self.time_of(&row),
             day_only: row.day.is_some() && self.device.note(&id).is_none(),

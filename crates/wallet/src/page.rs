@@ -77,6 +77,8 @@ pub struct Row {
     pub repays: Option<BlockId>,
     /// How it stands.
     pub state: State,
+    /// Whether it has gone from applied to rejected, or back, since the history was first looked at in this run.
+    pub has_flipped: bool,
     /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A repayment buys
     /// nothing, so it has none unless it is rejected.
     pub advice: Option<(Trace, Advice)>,
@@ -194,6 +196,7 @@ impl<'a> Page<'a> {
             day: day_of(&*self.view, &payment),
             repays,
             state,
+            has_flipped: entry.flipped > 0,
             advice,
             is_withheld,
             awaits_finality: matches!(advice, Some((_, Advice::Wait)))

@@ -45,8 +45,8 @@ pub struct Income {
     pub names: Option<RequestName>,
     /// The request that it has answered.
     pub answered: Option<RequestName>,
-    /// Whether it is rejected.
-    pub is_rejected: bool,
+    /// If it is rejected, the cents that were recovered.
+    pub recovered: Option<u64>,
     /// Whether it makes good a rejected answer to the request.
     pub repays_a_part: bool,
     /// Whether it reached this disk after the request was opened.
@@ -157,7 +157,8 @@ impl<D: Disk> Device<D> {
             Novelty::New
         };
         let answered = self.notes.answered(&id);
-        Some(Income { id, cents: entry.cents, names, answered, is_rejected, repays_a_part, is_since_opening, novelty })
+        let recovered = if is_rejected { Some(entry.state.moved) } else { None };
+        Some(Income { id, cents: entry.cents, names, answered, recovered, repays_a_part, is_since_opening, novelty })
     }
 
     /// Makes a payment an answer to a request, if it is new and has answered no other. Says whether it is one now.

@@ -22,7 +22,7 @@ pub struct OpenRequest {
     pub was_open: bool,
     /// The payments that count towards it, oldest first. They count towards no other request, across restarts too.
     pub payments: Vec<HistoryEntry>,
-    /// The amounts of those that are not rejected, in cents.
+    /// The amounts of those that are not rejected, and what was recovered of rejected parts, in cents.
     pub paid: u64,
     /// Once they reach the amount, whether to hand over the goods. It is the worst advice on any of them, and at best
     /// `risky` if they are more than was asked for. It is `refuse` if the payment that completed the amount is rejected.
@@ -70,7 +70,7 @@ impl Phone {
             }
             numbers.sort_unstable();
             let payments = numbers.into_iter().map(|number| view.payment(number)).collect::<Result<Vec<_>, _>>()?;
-            let paid = sum(payments.iter().filter(|payment| payment.stage != Stage::Rejected));
+            let paid = payments.iter().fold(0, |paid, payment| till.add(paid, payment.amount, recovered(payment)));
             let arrivals = uncounted.iter().filter_map(|income| Arrival::of(&view, income)).collect();
             Ok(OpenRequest { was_open, advice: till.advise(&payments, paid), payments, paid, arrivals })
         };
@@ -110,6 +110,14 @@ impl Till {
         paid >= self.asked.unwrap_or(1)
     }
 
+    /// Adds a payment to what is paid. A rejected one that would have completed the sale is refused, and adds nothing.
+    fn add(self, paid: u64, cents: u64, recovered: Option<u64>) -> u64 {
+        match recovered {
+            Some(_) if self.is_reached_by(paid.saturating_add(cents)) => paid,
+            _ => paid.saturating_add(recovered.unwrap_or(cents)),
+        }
+    }
+
     /// Two customers may scan one code. The second payment is left uncounted, so that the next request points it out.
     fn count_named_payments(self, device: &mut Device<Folder>) {
         let incomes = device.incomes_for(self.name);
@@ -121,15 +129,14 @@ impl Till {
         let offered = counted.clone().map(|income| income.cents).fold(0, u64::saturating_add);
         // A sale that was refused does not come back when its payment is repaid.
         let is_refused =
-            self.is_reached_by(offered) && counted.clone().next_back().is_some_and(|last| last.is_rejected);
+            self.is_reached_by(offered) && counted.clone().next_back().is_some_and(|last| last.recovered.is_some());
         let is_meant =
             |income: &Income| if income.repays_a_part { !is_refused } else { income.names == Some(self.name) };
-        let worth = |income: &Income| if income.is_rejected { 0 } else { income.cents };
-        let mut paid = counted.map(worth).fold(0, u64::saturating_add);
+        let mut paid = counted.fold(0, |paid, income| self.add(paid, income.cents, income.recovered));
         for income in incomes.iter().filter(|income| is_meant(income) && income.answered.is_none()) {
             if income.novelty == Novelty::New && !self.is_reached_by(paid) {
                 device.answer_request(self.name, &income.id);
-                paid = paid.saturating_add(worth(income));
+                paid = self.add(paid, income.cents, income.recovered);
             }
         }
     }
@@ -156,11 +163,21 @@ impl Till {
             let is_last_rejected = payments.last()?.stage == Stage::Rejected;
             return if is_last_rejected && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
         }
-        let is_given = |advice: &Advice| payments.iter().any(|payment| payment.advice == Some(*advice));
+        let is_given = |advice: &Advice| payments.iter().any(|payment| advice_on_part(payment) == Some(*advice));
         let worst = [Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given)?;
         let is_other_amount = self.asked.is_some_and(|asked| asked != paid);
         Some(if is_other_amount && worst == Advice::Accept { Advice::Risky } else { worst })
     }
+}
+
+fn recovered(payment: &HistoryEntry) -> Option<u64> {
+    if payment.stage == Stage::Rejected { Some(payment.confirmed.unwrap_or(payment.moved)) } else { None }
+}
+
+/// Nothing has checked the money of a repayment, or what was recovered, so the sale waits until that is final.
+fn advice_on_part(payment: &HistoryEntry) -> Option<Advice> {
+    let is_unchecked = recovered(payment).map_or(payment.repays.is_some(), |cents| cents > 0);
+    if is_unchecked && payment.can_flip { Some(Advice::Wait) } else { payment.advice }
 }
 
 fn sum<'a>(payments: impl IntoIterator<Item = &'a HistoryEntry>) -> u64 {

@@ -67,18 +67,31 @@ fn no_order_is_paid_twice(record: &Record, sends: &[&Block], findings: &mut Find
     });
 }
 
-/// The lost purchases that no winner discharges, and that winners do not repay in full.
+/// The lost purchases that winners do not repay in full, and that no winner truly discharges.
 pub(super) fn unpaid_losers(record: &Record) -> impl Iterator<Item = &Block> {
-    let mut settled = BTreeMap::<&str, i128>::new();
+    let (mut repaid, mut discharged) = (BTreeMap::<&str, i128>::new(), BTreeSet::new());
     for winner in record.ledger.values().filter(|block| block.verdict != Verdict::Lost) {
         if let Some(loser) = &winner.repays {
-            *settled.entry(loser).or_default() += winner.amount();
+            *repaid.entry(loser).or_default() += winner.amount();
         }
-        settled.extend(winner.discharges().map(|loser| (loser, u64::MAX.into())));
+        discharged.extend(winner.discharges());
     }
     let lost = record.ledger.values().filter(|block| (block.kind, block.verdict) == (Kind::Send, Verdict::Lost));
     let purchases = lost.filter(|it| it.repays.is_none() && it.name.is_none() && it.to.as_ref() != Some(&it.account));
-    purchases.filter(move |loser| settled.get(loser.id.as_str()).is_none_or(|cents| *cents < loser.amount()))
+    let unrepaid = purchases.filter(move |it| repaid.get(it.id.as_str()).is_none_or(|cents| *cents < it.amount()));
+    unrepaid.filter(move |loser| !discharged.contains(loser.id.as_str()) || is_underpaid(record, terms(loser)))
+}
+
+/// Whether the winners with these terms are fewer than the orders that clients were told are signed.
+fn is_underpaid(record: &Record, kind: Terms) -> bool {
+    let alike = |id: &String| record.ledger.get(id).filter(|send| send.kind == Kind::Send && terms(send) == kind);
+    let signed = record.pays().filter(|(_, pay)| pay.call.told.as_ref().is_some_and(|paid| alike(&paid.id).is_some()));
+    // Two disks can sign the very same block for two keys.
+    let key_of = BTreeMap::from_iter(signed.flat_map(|(_, pay)| Some((&pay.call.told.as_ref()?.id, &pay.order.key))));
+    let has_won = |id: &String| alike(id).is_some_and(|send| send.verdict != Verdict::Lost);
+    let winners = record.ledger.values().filter(|send| has_won(&send.id) && !send.repays.as_ref().is_some_and(has_won));
+    let paid = BTreeSet::from_iter(winners.map(|send| send.repays.as_ref().unwrap_or(&send.id)));
+    paid.len() < BTreeSet::from_iter(key_of.into_values()).len().max(1)
 }
 
 fn losers_are_repaid(record: &Record, findings: &mut Findings) {

@@ -3,7 +3,7 @@
 use super::record::Record;
 use super::{Findings, Promise, check};
 
-const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face\n";
+const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\
@@ -669,6 +669,25 @@ fn a_lost_send_is_repaid_exactly_once() {
             ("has not repaid", &[honest, with_money, in_part]),
             ("makes 101 cents", &[honest, with_money, repaid, again]),
             ("have moved 200 cents", &[honest, with_money, repaid, retried]),
+        ],
+    );
+}
+
+#[test]
+fn a_discharge_counts_only_if_each_order_has_a_payment() {
+    let honest: Edit = ("history", "'role':'cheat'", "'role':'phone'");
+    let with_money: Edit = ("dump", "", "C.3.a,C,3,C.2.f,mint,,300,,7,applied,1,300");
+    let rival: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,100,,7,applied,1,100");
+    let discharge: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,C,1,,7,applied,1,1,,,,discharge:C.2.a:4");
+    let line = "{'t':8,'node':'c2','event':'pay','key':'k9','to':'B','amount':100,'sent':7,'status':201,'told':{'id':'C.4.a','saved':true,'verdict':'applied','final':false}}";
+    let (ordered, same_key): (Edit, Edit) = (("history", "", line), ("history", "'k9'", "'k4'"));
+    let retried = judge(&[honest, with_money, rival, discharge, ordered, same_key]);
+    assert!(retried.breaches.iter().all(|(promise, _)| *promise != Promise::Debts));
+    breaks(
+        Promise::Debts,
+        &[
+            ("has not repaid", &[honest, with_money, discharge]),
+            ("has not repaid", &[honest, with_money, rival, discharge, ordered]),
         ],
     );
 }

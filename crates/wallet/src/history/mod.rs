@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{Address, Amount, BlockStatus, Verdict};
 use kestrel_proof::Flag;
-pub(crate) use observe::observe;
+pub(crate) use observe::{WithheldRepayments, observe};
 
 pub use crate::advice::Advice;
 use crate::{Listing, Payment, View};
@@ -51,6 +51,8 @@ pub struct State {
     pub moved: u64,
     /// If it is rejected, how far it has been made good.
     pub owing: Owing,
+    /// For a payment to the owner, the part of what is repaid that she leaves unclaimed until it is final.
+    pub repaid_withheld: u64,
     /// Whether it is durable on two devices. For a payment to the owner, this device must be one of them. Unknown for
     /// a payment of the owner's that was made on a device since lost.
     pub saved: Option<bool>,
@@ -193,6 +195,7 @@ impl History {
                 is_confirmed: payment.confirmed.is_some(),
                 moved: 0,
                 owing: Owing::default(),
+                repaid_withheld: 0,
                 saved: Some(false),
                 claimed: false,
                 payer_flag: None,
@@ -259,7 +262,7 @@ impl History {
             let is_unclaimed = entry.direction == Direction::In && state.moved > 0 && !state.claimed;
             // A cheat can send her any number of worthless payments, so a debt to her is followed only if she has relied on it.
             let is_owed = state.owing.owed > 0 && (entry.direction == Direction::Out || entry.relied_on > 0);
-            let is_open = !state.status.is_final || is_unclaimed || is_owed || state.saved == Some(false);
+            let is_open = !state.status.is_final || is_unclaimed || is_owed || state.repaid_withheld > 0 && entry.relied_on > 0 || state.saved == Some(false);
             if entry.direction == Direction::In && entry.changed == next {
                 incomes.push(*number);
             }
@@ -278,7 +281,8 @@ impl History {
         });
         for number in self.woken_by(view, &incomes) {
             let Some(entry) = self.entries.get_mut(&number) else { continue };
-            entry.update(State { owing: observe(number, entry).state.owing, ..entry.state }, next);
+            let State { owing, repaid_withheld, .. } = observe(number, entry).state;
+            entry.update(State { owing, repaid_withheld, ..entry.state }, next);
         }
         Review { money, has_setback }
     }
@@ -410,7 +414,7 @@ impl Entry {
     }
 
     fn lost(&self) -> u64 {
-        self.relied_on.saturating_sub(self.state.moved + self.state.owing.repaid)
+        self.relied_on.saturating_sub(self.state.moved + self.state.owing.repaid - self.state.repaid_withheld)
     }
 
     fn update(&mut self, state: State, version: u64) {

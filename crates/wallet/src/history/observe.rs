@@ -1,15 +1,52 @@
 //! How one payment stands for its owner, from what her store says of it and what she has done.
 
-use kestrel_lattice::debts::Owing;
-use kestrel_lattice::{BlockStatus, Verdict};
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
+use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Owing};
+use kestrel_lattice::{BlockId, BlockStatus, Verdict};
 use kestrel_proof::Judgement;
 
 use super::{Direction, Entry, Observation, State};
 use crate::owner::day_of;
 use crate::{Owner, Payment, View};
 
+/// The provisional repayments to the owner that she has not claimed. They are not in her balance, so they end no loss.
+pub(crate) struct WithheldRepayments {
+    /// The numbers of her payments that can still change.
+    unsettled: Vec<u32>,
+    /// The cents for each rejected send. Most reviews never need them.
+    cents: OnceCell<BTreeMap<BlockId, u64>>,
+}
+
+impl WithheldRepayments {
+    pub fn among(unsettled: impl Iterator<Item = u32>) -> Self {
+        Self { unsettled: unsettled.collect(), cents: OnceCell::new() }
+    }
+
+    fn of(&self, owner: &Owner, view: &dyn View, rejected: &BlockId) -> u64 {
+        self.cents.get_or_init(|| self.add_up(owner, view)).get(rejected).copied().unwrap_or(0)
+    }
+
+    fn add_up(&self, owner: &Owner, view: &dyn View) -> BTreeMap<BlockId, u64> {
+        let mut sums = BTreeMap::<BlockId, u64>::new();
+        for payment in self.unsettled.iter().filter_map(|number| view.listed(*number)) {
+            let Judgement { moved, is_final, .. } = payment.shown();
+            if payment.payee != owner.address() || is_final || payment.claimed_at.is_some() {
+                continue;
+            }
+            let named = std::iter::successors(payment.repays, |repays| view.payment(&repays.send)?.repays);
+            for repays in named.take(DEEPEST_REPAYMENT) {
+                let sum = sums.entry(repays.send).or_default();
+                *sum = sum.saturating_add(moved);
+            }
+        }
+        sums
+    }
+}
+
 /// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
-pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, is_durable: bool) -> Observation {
+pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, withheld: &WithheldRepayments, is_durable: bool) -> Observation {
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
     let (Judgement { verdict, moved, is_final }, Payment { claimed_at, confirmed, .. }) = (payment.shown(), payment);
     let is_batched = entry.direction == Direction::In && owner.has_batch() && owner.has_accepted(&view.id_of(number));
@@ -36,9 +73,11 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
     };
     let is_rejected = matches!(verdict, Verdict::Lost | Verdict::Unfunded);
     let owing = if is_rejected { owner.owing(view, &view.id_of(number)) } else { Owing::default() };
+    let repaid_withheld =
+        if owing.repaid > 0 { withheld.of(owner, view, &view.id_of(number)).min(owing.repaid) } else { 0 };
     let payer_flag = view.payer_flag(&payment.payer);
     let (status, is_confirmed) = (BlockStatus { verdict, is_final }, confirmed.is_some());
-    let state = State { status, is_confirmed, moved, owing, saved, claimed, payer_flag };
+    let state = State { status, is_confirmed, moved, owing, repaid_withheld, saved, claimed, payer_flag };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
     if entry.direction != Direction::In {
         return observation;

@@ -26,7 +26,7 @@ use self::retries::Retries;
 pub use self::sales::SalePaid;
 use self::sales::Sales;
 use crate::claims::Claims;
-use crate::history::{History, observe};
+use crate::history::{History, WithheldRepayments, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
@@ -283,8 +283,9 @@ impl Owner {
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
         let losses = self.unlisted_losses(view);
+        let withheld = WithheldRepayments::among(history.unsettled());
         history.review(view, losses, self.batched_cents(view), |number, entry| {
-            observe(self, view, number, entry, is_durable)
+            observe(self, view, number, entry, &withheld, is_durable)
         });
         self.history = history;
     }

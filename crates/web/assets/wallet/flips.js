@@ -49,13 +49,21 @@ async function untold() {
     recovered[payment.id] = Math.max(movedBy(payment), recovered[payment.id] ?? 0);
   }
   remember("recovered", recovered);
-  const news = rejected.filter((payment) => !told.has(payment.id) || movedBy(payment) < recovered[payment.id]);
+  const news = rejected.filter((payment) => (told.has(payment.id) ? movedBy(payment) < recovered[payment.id] : !isOver(payment)));
   for (const id of [...rejected.map(({ id }) => id), ...unknown]) told.delete(id);
   // Only a final payment leaves a light wallet's history, and that cannot have flipped.
   const isGone = (error) => error.status === 404 || ["left-history", "looking-up"].includes(error.code);
   const lookUp = (id) => call(`history/${id}`).catch((error) => (isGone(error) ? null : Promise.reject(error)));
   const gone = await Promise.all([...told].map(lookUp));
   return [...news, ...gone.filter((payment) => payment?.shown === "applied")];
+}
+
+/**
+ * Whether a payment had been rejected and made good before this phone saw it, as after a restore.
+ * @param {{has_flipped: boolean, owed: number, repaid: number, repaid_withheld: number}} payment
+ */
+function isOver(payment) {
+  return !payment.has_flipped && payment.repaid > 0 && payment.owed + payment.repaid_withheld === 0;
 }
 
 function announcement(payment, more, acknowledge) {

@@ -48,9 +48,11 @@ export const movedBy = ({ moved, confirmed }) => confirmed ?? moved;
 
 /** How much of a rejected payment reached its payee all the same. */
 export function recovery(payment) {
-  const [{ direction, amount, owed, repaid }, moved] = [payment, movedBy(payment)];
+  const [{ direction, amount, owed, repaid, repaid_withheld: withheld }, moved] = [payment, movedBy(payment)];
   if (repaid > 0) {
-    const since = t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
+    const since = withheld > 0
+      ? t("repaid-withheld", { withheld: money(withheld), missing: money(owed + withheld) })
+      : t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
     return moved > 0 ? `${t("recovered-first", { moved: money(moved) })} ${since}` : since;
   }
   return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");

@@ -247,6 +247,7 @@ repayment = Repayment
 repayment-in = This makes up for a rejected payment. Hand nothing over for it.
 repayment-out = This makes up for a rejected payment of yours.
 repaid-in-full = { $repaid } has been paid again. Nothing is owed.
+repaid-withheld = You still lack { $missing }. A repayment of { $withheld } has been sent, and counts once it is final.
 repaid-in-part = { $repaid } has been paid again. { $owed } is still owed.
 owed-due-in = They owe you { $amount }. Their phone pays it by itself when it has the money. If it does not come, tell the agency, which may pay you.
 owed-excused-in = They owe you { $amount }, and are waiting for that money themselves. Their phone passes it on when it comes. If it does not, tell the agency.

@@ -247,6 +247,7 @@ repayment = Remboursement
 repayment-in = Ceci compense un paiement rejeté. Ne remettez rien en échange.
 repayment-out = Ceci compense un de vos paiements rejetés.
 repaid-in-full = { $repaid } ont été repayés. Rien n’est dû.
+repaid-withheld = Il vous manque encore { $missing }. Un remboursement de { $withheld } a été envoyé, et comptera une fois définitif.
 repaid-in-part = { $repaid } ont été repayés. { $owed } restent dus.
 owed-due-in = Cette personne vous doit { $amount }. Son téléphone paie tout seul dès qu’il a l’argent. Si rien ne vient, prévenez l’agence, qui peut vous payer.
 owed-excused-in = Cette personne vous doit { $amount }, et attend elle-même cet argent. Son téléphone le transmet dès qu’il arrive. Sinon, prévenez l’agence.
