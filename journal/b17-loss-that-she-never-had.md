@@ -11,9 +11,17 @@ had a loss of 490.00, which used up her limit.
 
 **Cost.** For each rejected payment that she has claimed with no such record, a review of her history reads up to 1,024 blocks of the payer's, until the payment is final.
 
-## What remains
-If the payer did once have the money, no fix is possible in general. In one run the stall sees the payment as applied, claims it, and later hears of the block that rejects it. In another she hears of that block first, and claims what is recovered.
-Both runs leave the same blocks, since a receive names only its send. The page errs towards caution, and saving the limit again writes the loss off (`nor_does_it_add_one_of_money_that_the_payer_had_spent`, expected to fail).
-A payer can arrange that with an accomplice's unfunded send.
+## Tags
+That bound is no help if the payer once had the money, or on a light wallet. A claim before the rejection and one after it leave the same blocks, since a receive names only its send.
 
-The whole amount also counts if the payer's chain is over 1,024 blocks long, and on a light wallet, which does not hold that chain (`nor_does_it_add_any_on_a_light_wallet`, expected to fail).
+So the record now outlasts the disk as an order's tag does. The wallet gives each neighbour a tag with the send and the cents, under a code that only she can make. The two ends of a new link send each other the latest 64
+that they hold of either owner (`device/src/order_tags/recoveries.rs`). Nobody can forge one to hide a true loss.
+
+A receive that states its sum would need no neighbour, but changes the hash, the archive, the bundle and the dump. A marker block would put a send that no client ordered into many more dumps.
+
+**Tests.** The two `nor_does_it_add…`, which were expected to fail, and `a_loss_that_she_never_had_ends_for_good…`. The first test above now runs with no tags, so it still checks the bound.
+
+**Cost.** About 20 bytes for each such claim on each new link, and nothing for other wallets. Each new link reads the tag book twice, which is at most 4,096 entries in memory.
+
+## What remains
+Until she meets a neighbour that has the tag, the page errs towards caution (`a_lost_disk_adds_no_loss_though_no_neighbour_has_her_tag`, expected to fail). Saving the limit again writes the loss off.

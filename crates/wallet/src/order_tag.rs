@@ -2,6 +2,8 @@
 //!
 //! A block does not say that, since the bytes would slow every merge. It matters only once the send has lost, and by then the
 //! payer's own record has usually gone with a disk. Only the payer can make a tag, check it, or learn anything from it.
+//!
+//! A payee leaves a tag too, for a send that was already rejected when she claimed it.
 
 use kestrel_lattice::{BlockId, Hash, SecretKey};
 use serde::{Deserialize, Serialize};
@@ -40,25 +42,50 @@ impl OrderIdentity {
     }
 }
 
-/// A send's order, under the payer's message authentication code.
+/// What the owner knows of a send that its blocks do not say, under her message authentication code.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderTag {
     /// The send.
     pub send: ShortHash,
-    order: OrderIdentity,
+    fact: TaggedFact,
     code: ShortHash,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum TaggedFact {
+    /// It was already rejected when she claimed it, and recovered so many cents. She never counted on the rest.
+    Recovered(u64),
+    /// She signed it for this [`OrderIdentity`].
+    Order { key: ShortHash, request: Option<ShortHash> },
 }
 
 impl OrderTag {
     /// The tag of a send that was signed for this idempotency key and request.
     pub fn new(payer: &SecretKey, send: &BlockId, key: ShortHash, request: Option<RequestName>) -> Self {
         let order = OrderIdentity::new(payer, Some(key), request);
-        Self { send: send.hash.into(), order, code: keyed_hash(payer, &("tag", send, order)) }
+        let fact = TaggedFact::Order { key: order.key.expect("it was given"), request: order.request };
+        Self { send: send.hash.into(), fact, code: keyed_hash(payer, &("tag", send, order)) }
     }
 
     /// None unless this payer made it for this send.
     pub(crate) fn open(&self, payer: &SecretKey, send: &BlockId) -> Option<OrderIdentity> {
-        if self.code == keyed_hash(payer, &("tag", send, self.order)) { Some(self.order) } else { None }
+        let TaggedFact::Order { key, request } = self.fact else { return None };
+        let order = OrderIdentity { key: Some(key), request };
+        if self.code == keyed_hash(payer, &("tag", send, order)) { Some(order) } else { None }
+    }
+
+    pub(crate) fn of_recovery(payee: &SecretKey, send: ShortHash, cents: u64) -> Self {
+        Self { send, fact: TaggedFact::Recovered(cents), code: keyed_hash(payee, &("recovered", send, cents)) }
+    }
+
+    /// If it is a payee's tag for a send that she claimed once it was rejected, the cents that it says were recovered.
+    pub fn recovered(&self) -> Option<u64> {
+        if let TaggedFact::Recovered(cents) = self.fact { Some(cents) } else { None }
+    }
+
+    /// Whether it is such a tag, and this payee made it.
+    pub fn is_recovery_of(&self, payee: &SecretKey) -> bool {
+        self.recovered().is_some_and(|cents| *self == Self::of_recovery(payee, self.send, cents))
     }
 }
 

@@ -15,6 +15,7 @@ pub const ORDER_TAGS_FILE: &str = "order-tags.log";
 const MOST_TAGS: usize = 4096;
 const KEPT_TAGS: usize = 3072;
 /// A payer repeats a tag until its payment is saved, so a new one is compared with so many of the latest.
+/// The tag of a recovery comes on every link, and is compared with all.
 const RECENT_TAGS: usize = 512;
 
 pub(super) struct TagBook<F> {
@@ -37,10 +38,17 @@ impl<F: File> TagBook<F> {
         self.tags.iter().map(|(_, tag)| tag)
     }
 
+    /// One account's tags of what it has recovered, latest first.
+    pub fn recoveries_of(&self, payee: &Address) -> impl Iterator<Item = OrderTag> {
+        let is_wanted = |(prefix, tag): &&(u64, OrderTag)| *prefix == payee.prefix() && tag.recovered().is_some();
+        self.tags.iter().rev().filter(is_wanted).map(|(_, tag)| *tag)
+    }
+
     /// After an error the device must stop.
     pub fn keep(&mut self, disk: &mut impl Disk<File = F>, payer: &Address, tags: &[OrderTag]) -> io::Result<()> {
         let recent = &self.tags[self.tags.len().saturating_sub(RECENT_TAGS)..];
-        let new = Vec::from_iter(tags.iter().map(|tag| (payer.prefix(), *tag)).filter(|it| !recent.contains(it)));
+        let is_new = |it: &(u64, OrderTag)| !if it.1.recovered().is_some() { &self.tags } else { recent }.contains(it);
+        let new = Vec::from_iter(tags.iter().map(|tag| (payer.prefix(), *tag)).filter(is_new));
         if new.is_empty() {
             return Ok(());
         }

@@ -4,6 +4,7 @@
 //! floods one only for a loser that a winner may have retried. About its other forgotten sends it asks each neighbour once.
 
 mod book;
+mod recoveries;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub(crate) struct OrderTags<F> {
     paths: VecDeque<Path>,
     budgets: Meter,
     own: OwnSearch,
+    /// The links on which the tags of recoveries have gone. None until the first poll.
+    told: Option<BTreeSet<Peer>>,
 }
 
 struct Path {
@@ -54,7 +57,7 @@ struct OwnSearch {
 impl<F: File> OrderTags<F> {
     pub fn open(disk: &mut impl Disk<File = F>) -> Result<Self, Error> {
         let budgets = Meter::new(BURST, Timer::TagSearch.period());
-        Ok(Self { book: TagBook::open(disk)?, paths: VecDeque::new(), budgets, own: OwnSearch::default() })
+        Ok(Self { book: TagBook::open(disk)?, paths: VecDeque::new(), budgets, own: OwnSearch::default(), told: None })
     }
 
     fn remember(&mut self, search: ShortHash, to_payer: Option<Peer>) {
@@ -83,8 +86,12 @@ impl<D: Disk> Device<D> {
         match message {
             TagMessage::Keep(new) => {
                 let payer = cx.address_of(peer);
-                let kept = tags.book.keep(&mut cx.disk, &payer, &new);
+                let (hers, theirs): (Vec<_>, Vec<_>) = new.iter().partition(|tag| tag.is_recovery_of(&cx.identity.key));
+                let kept = tags.book.keep(&mut cx.disk, &payer, &theirs);
                 cx.note_sync(kept);
+                if !hers.is_empty() {
+                    self.keep_own_recoveries(&hers);
+                }
             }
             TagMessage::Search { search, relays_left, sends } => self.hear_search(peer, search, relays_left, sends),
             TagMessage::Found(search, found) => match tags.paths.iter_mut().find(|path| path.search == search) {
@@ -142,6 +149,7 @@ impl<D: Disk> Device<D> {
 
     /// Tells the owner what her own notes say, and searches for the tags that she lacks.
     pub(crate) fn seek_orders(&mut self) {
+        self.exchange_recoveries();
         let Some(account) = &mut self.account else { return };
         let noted = account.owner.sends_without_request().filter_map(|it| Some((*it, self.notes.get(it)?.request?)));
         for (send, request) in Vec::from_iter(noted) {

@@ -66,8 +66,8 @@ fn losses_come_back_to_an_empty_or_an_old_disk() {
     }
 }
 
-/// A payment comes already rejected, and she claims what it has recovered. Returns her losses after a lost disk.
-fn lost_after_claiming_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Option<u64> {
+/// A payment comes already rejected, and she claims what it has recovered.
+fn claim_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Mesh {
     let mut mesh = Mesh::new(kinds);
     mesh.town.pay(STRANGER, CHEAT, spent_before);
     let send = mesh.town.send(STRANGER, STALL, cents);
@@ -77,29 +77,62 @@ fn lost_after_claiming_what_was_recovered(kinds: &str, spent_before: u64, cents:
     mesh.wait(60);
     assert!(mesh.is_claimed(STALL, &send) && mesh.verdict(STALL, &send) == Some(Verdict::Unfunded));
     assert_eq!(lost(&mut mesh), Some(0));
+    mesh
+}
+
+fn lost_after_a_lost_disk(mesh: &mut Mesh) -> Option<u64> {
     mesh.lose_disk(STALL);
     mesh.join(GATEWAY, STALL);
     mesh.wait(60);
-    lost(&mut mesh)
+    lost(mesh)
+}
+
+fn drop_the_gateways_tags(mesh: &mut Mesh) {
+    mesh.meddle(|from, _, it| if from == GATEWAY && matches!(it, Message::Tags(_)) { Vec::new() } else { vec![it] });
 }
 
 #[test]
 fn a_lost_disk_adds_no_loss_of_money_that_the_payer_never_had() {
-    assert_eq!(lost_after_claiming_what_was_recovered("LGlF", 1, 50 * BALANCE), Some(1));
+    let mut mesh = claim_what_was_recovered("LGlF", 1, 50 * BALANCE);
+    drop_the_gateways_tags(&mut mesh);
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(1));
 }
 
 #[test]
-#[should_panic(expected = "a loss that she never had")]
 fn nor_does_it_add_one_of_money_that_the_payer_had_spent() {
-    let lost = lost_after_claiming_what_was_recovered("LGlF", BALANCE - 1, BALANCE);
-    assert_eq!(lost, Some(0), "a loss that she never had");
+    let mut mesh = claim_what_was_recovered("LGlF", BALANCE - 1, BALANCE);
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0));
+}
+
+#[test]
+fn nor_does_it_add_any_on_a_light_wallet() {
+    let mut mesh = claim_what_was_recovered("LGll", 1, 50 * BALANCE);
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0));
+}
+
+#[test]
+fn a_loss_that_she_never_had_ends_for_good_when_she_meets_any_neighbour_from_before() {
+    for kinds in ["LGll", "LGlF"] {
+        let mut mesh = claim_what_was_recovered(kinds, BALANCE - 1, BALANCE);
+        mesh.join(CHEAT, STALL);
+        mesh.wait(5);
+        drop_the_gateways_tags(&mut mesh);
+        assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(BALANCE - 1));
+        mesh.join(CHEAT, STALL);
+        mesh.within(5, |mesh| lost(mesh) == Some(0));
+        mesh.start_from(STALL, mesh.disk(STALL).copy());
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(60);
+        assert_eq!(lost(&mut mesh), Some(0), "{kinds}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "a loss that she never had")]
-fn nor_does_it_add_any_on_a_light_wallet() {
-    let lost = lost_after_claiming_what_was_recovered("LGll", 1, 50 * BALANCE);
-    assert!(lost <= Some(1), "a loss that she never had");
+fn a_lost_disk_adds_no_loss_though_no_neighbour_has_her_tag() {
+    let mut mesh = claim_what_was_recovered("LGll", BALANCE - 1, BALANCE);
+    drop_the_gateways_tags(&mut mesh);
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0), "a loss that she never had");
 }
 
 /// The ledger has anchored one block of the cheat's. She has claimed every `spacing`th block of his rival branch, of which

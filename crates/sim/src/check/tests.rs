@@ -3,7 +3,8 @@
 use super::record::Record;
 use super::{Findings, Promise, check};
 
-const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name\n";
+const HEAD: &str =
+    "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\

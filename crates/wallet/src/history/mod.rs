@@ -262,7 +262,11 @@ impl History {
             let is_unclaimed = entry.direction == Direction::In && state.moved > 0 && !state.claimed;
             // A cheat can send her any number of worthless payments, so a debt to her is followed only if she has relied on it.
             let is_owed = state.owing.owed > 0 && (entry.direction == Direction::Out || entry.relied_on > 0);
-            let is_open = !state.status.is_final || is_unclaimed || is_owed || state.repaid_withheld > 0 && entry.relied_on > 0 || state.saved == Some(false);
+            let is_open = !state.status.is_final
+                || is_unclaimed
+                || is_owed
+                || state.repaid_withheld > 0 && entry.relied_on > 0
+                || state.saved == Some(false);
             if entry.direction == Direction::In && entry.changed == next {
                 incomes.push(*number);
             }
@@ -330,6 +334,14 @@ impl History {
             self.version += 1;
             entry.changed = self.version;
         }
+    }
+
+    /// Has the next review work out afresh how much of an unsettled payment the owner has counted on.
+    pub(crate) fn forget_reliance(&mut self, number: u32) {
+        if let Some(entry) = self.entries.get_mut(&number) {
+            entry.relied_on = 0;
+        }
+        self.note_change(number);
     }
 
     /// The numbers of the payments that can still change.

@@ -46,7 +46,14 @@ impl WithheldRepayments {
 }
 
 /// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
-pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, withheld: &WithheldRepayments, is_durable: bool) -> Observation {
+pub(crate) fn observe(
+    owner: &Owner,
+    view: &dyn View,
+    number: u32,
+    entry: &Entry,
+    withheld: &WithheldRepayments,
+    is_durable: bool,
+) -> Observation {
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
     let (Judgement { verdict, moved, is_final }, Payment { claimed_at, confirmed, .. }) = (payment.shown(), payment);
     let is_batched = entry.direction == Direction::In && owner.has_batch() && owner.has_accepted(&view.id_of(number));

@@ -6,13 +6,14 @@ mod batching;
 mod chain;
 mod named;
 mod neighbours;
+mod recoveries;
 mod repaying;
 mod retries;
 mod sales;
 mod signing;
 mod tally;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
@@ -27,6 +28,7 @@ pub use self::sales::SalePaid;
 use self::sales::Sales;
 use crate::claims::Claims;
 use crate::history::{History, WithheldRepayments, observe};
+use crate::order_tag::ShortHash;
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
@@ -51,7 +53,9 @@ pub struct Owner {
     /// The highest of her blocks that a neighbour has given back, until the block before them is held. No disk may have them.
     returned: Option<Run>,
     /// The sends that were already rejected when she claimed them, and what each recovered then.
-    recovered: BTreeMap<BlockId, u64>,
+    recovered: BTreeMap<ShortHash, u64>,
+    /// The latest of those in her wallet log, until the device takes their tags.
+    untagged_recoveries: VecDeque<ShortHash>,
     /// As in the last [`LogEntry::Chain`].
     logged_state: Option<ChainState>,
     /// As in the last [`LogEntry::Overruled`].
@@ -100,6 +104,7 @@ impl Owner {
             last_logged: None,
             returned: None,
             recovered: BTreeMap::new(),
+            untagged_recoveries: VecDeque::new(),
             logged_state: None,
             has_overruled: false,
             accepted: None,
@@ -125,6 +130,7 @@ impl Owner {
     /// Keeps what the same owner knew that she lacked of her chain, before she was started afresh in the same run.
     pub fn inherit_chain_state(&mut self, earlier: &Self, is_caught_up: bool, now: Duration) {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
+        self.recovered.extend(&earlier.recovered);
     }
 
     /// She reads her account from another store from now on. `entries` are her wallet log's, whose blocks that store is
@@ -134,7 +140,7 @@ impl Owner {
         (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
         // The other store may bring a head that only the ledger's key vouches for.
         (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
-        self.authorship = earlier.authorship;
+        (self.authorship, self.recovered) = (earlier.authorship, earlier.recovered);
         (self.claims.waits, self.claims.doubts) = (earlier.claims.waits, earlier.claims.doubts);
     }
 
@@ -156,7 +162,9 @@ impl Owner {
         match entry {
             LogEntry::Signed { block, signature, request, recovered } => {
                 let id = network.id(&block);
-                self.recovered.extend(block.source_id().zip(recovered));
+                if let Some((send, cents)) = block.source_id().zip(recovered) {
+                    self.note_recovery(send.hash.into(), cents);
+                }
                 if let Some(send) = block.source_id() {
                     self.batching.accepted.remove(&send);
                 }
@@ -328,10 +336,5 @@ impl Owner {
     /// Whether she has left this send unclaimed because it is risky.
     pub(crate) fn is_withheld(&self, send: &BlockId) -> bool {
         self.claims.is_withheld(send) && !self.has_accepted(send)
-    }
-
-    /// What a send recovered when she claimed it, if it was already rejected then.
-    pub(crate) fn recovered_when_claimed(&self, send: &BlockId) -> Option<u64> {
-        self.recovered.get(send).copied()
     }
 }
