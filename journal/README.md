@@ -124,7 +124,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [repaid-at-the-stall](repaid-at-the-stall.md) | A withheld repayment ends no loss and no sale, a recovered part counts, and the checkers judge discharges. |
 | | [spare-payments](spare-payments.md) | A repayment of the retried loser counts for the other purchase at its price. |
 | | [standing-without-blocks](standing-without-blocks.md) | A cut-off full node tells the standing that it holds. |
-| | [debts-that-stay-open](debts-that-stay-open.md) | Four debts that nobody pays unasked, and why. |
+| | [debts-that-stay-open](debts-that-stay-open.md) | A repayment is passed on though a source is missing. Three other debts need a person. |
 | | [debts](debts.md) | A lost send is repaid by its payer, and a victim's short send is excused. |
 
 ## Bugs

@@ -96,15 +96,19 @@ impl Plan {
             }
         }
         for forfeit in Forfeit::all(lattice).into_iter().filter(|forfeit| is_chosen(&forfeit.send.account)) {
-            if let Ok(amount) = Amount::try_from(forfeit.payable)
-                && let Some((payer, payee)) =
-                    lattice.account(&forfeit.send.account).zip(lattice.account(&forfeit.payee))
-                && let to = lattice.address(debts.forfeit_recipient(payer, payee))
-                && can_be_paid(lattice, &to)
-            {
-                let purpose = Some(Box::new(Purpose::Name(forfeit_name(lattice.network(), &forfeit.send))));
-                plan.payments.push(Body::Send { to, amount, minute: MINUTE, purpose });
-                plan.forfeits += forfeit.payable;
+            let Some(payer) = lattice.account(&forfeit.send.account) else { continue };
+            let Some((send, payee)) = lattice.find(&forfeit.send).zip(lattice.account(&forfeit.payee)) else {
+                continue;
+            };
+            let refund = debts.refundable_forfeit(send);
+            for (to, cents) in [(debts.forfeit_recipient(payer, payee), debts.payable_forfeit(send)), (payer, refund)] {
+                if let Ok(amount) = Amount::try_from(cents)
+                    && can_be_paid(lattice, &lattice.address(to))
+                {
+                    let purpose = Some(Box::new(Purpose::Name(forfeit_name(lattice.network(), &forfeit.send))));
+                    plan.payments.push(Body::Send { to: lattice.address(to), amount, minute: MINUTE, purpose });
+                    plan.forfeits += cents;
+                }
             }
         }
         plan

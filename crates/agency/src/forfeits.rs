@@ -28,7 +28,7 @@ impl Forfeit {
         for (at, _) in lattice.forfeits() {
             if let (LocalBody::Send { to, .. }, cents @ 1..) = (lattice.fields(at).body, lattice.forfeited_for_good(at))
             {
-                let payable = debts.payable_forfeit(at);
+                let payable = debts.payable_forfeit(at) + debts.refundable_forfeit(at);
                 forfeits.push(Self { send: lattice.id(at), payee: lattice.address(to), cents, payable });
             }
         }

@@ -5,7 +5,7 @@ mod written_off;
 
 use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Forfeit, LossSearch};
-use kestrel_lattice::debts::{Debts, WriteOff, up_to};
+use kestrel_lattice::debts::{Debt, Debts, WriteOff, up_to};
 use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, BlockId, Body, Estates, LocalBody};
@@ -672,6 +672,50 @@ fn random_flood(seed: u64, has_stray_sends: bool) -> (Town, [u64; 8]) {
     run_wallets(&mut town, &[]);
     assert_nothing_is_paid_twice(&town, &payments, seed);
     (town, believed)
+}
+
+/// Account 2 pays account 4 with 1 of its own, a missing send of 10, and 20 of a send that loses. These then come in every order:
+/// the loser's repayment, account 2's top-up, that top-up's arrival, the missing send, and the payout of the forfeit.
+#[test]
+fn a_repayment_is_passed_on_once_though_another_source_is_missing() {
+    let orders = (0..5usize.pow(5)).map(|number| [1, 5, 25, 125, 625].map(|place| number / place % 5));
+    for order in orders.filter(|order| (0..5).all(|step| order.contains(&step))) {
+        let mut town = Town::new(&[40, 1, 10, 0]);
+        let late = claim_early(&mut town, 2, 3, 10);
+        let fork = town.heads[1];
+        let winner = town.send(1, AGENCY, 1);
+        town.anchor();
+        town.heads[1] = fork;
+        town.pay(1, 2, 20);
+        town.heads[1] = winner;
+        town.pay(2, 4, 25);
+        town.anchor();
+        let (mut on_the_road, mut passed_on) = (Vec::new(), 0);
+        for step in order {
+            match step {
+                0 => run_wallets(&mut town, &[2, 3]),
+                1 => on_the_road = Debts::new(&town.lattice).early_top_ups(town.account(2)),
+                2 => passed_on = top_up(&mut town, 2, std::mem::take(&mut on_the_road)),
+                3 => _ = town.sign(3, late.clone()),
+                _ => _ = pay_plan(&mut town, &Terms::default()),
+            }
+            town.anchor();
+        }
+        assert!(order[..3] != [0, 1, 2] || passed_on == 20, "{order:?}");
+        top_up(&mut town, 2, on_the_road);
+        compensate(&mut town, &[]);
+        assert_eq!(balances(&town, [1, 2, 3, 4]), [19, 6, 0, 25], "{order:?}");
+        assert_eq!((compensate(&mut town, &[]), debtors(&town)), (0, vec![]), "{order:?}");
+    }
+}
+
+/// The payer claims account 1's last send, and pays these debts with it. Returns the cents.
+fn top_up(town: &mut Town, payer: usize, debts: Vec<Debt>) -> u64 {
+    for debt in &debts {
+        town.sign(payer, Body::Receive { source: town.heads[1] });
+        town.sign(payer, debt.repayment(&town.lattice, debt.cents.try_into().unwrap(), 0));
+    }
+    debts.iter().map(|debt| debt.cents).sum()
 }
 
 /// The send was taken for lost. A grant names no send on the chain, so nothing can take it back.

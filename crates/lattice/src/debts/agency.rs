@@ -52,9 +52,9 @@ impl<S: BlockStore> Debts<'_, S> {
     /// before its money came, the agency keeps that money.
     pub fn payable_forfeit(&self, send: Ref) -> u64 {
         let Some(send) = self.send(send) else { return 0 };
-        let book = self.book(send.account);
-        let paid_out = self.forfeited(&send) - self.unpaid_forfeit(&book, &send);
-        let lacks = self.missing(&send).saturating_sub(book.repaid(send.at));
-        self.settled_view().forfeited(&send).min(lacks).saturating_sub(paid_out)
+        let paid_out = self.paid_out(&send, self.forfeit_recipient(send.account, send.to), |_| true);
+        let lacks = self.missing(&send).saturating_sub(self.repaid(send.at));
+        let payees_part = self.settled_view().taken_by_lien(&send).saturating_sub(self.whole_refund(&send));
+        payees_part.min(lacks).saturating_sub(paid_out)
     }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use super::lost::{self, After, PaidOrders};
 use super::sends::{Price, RepaymentChain, Send};
-use super::{Debts, forfeit_name, total};
+use super::{Debts, total};
 use crate::{Acct, BlockStore, Purpose, Ref, Verdict};
 
 /// If more stand-ins than this have bounced at one price, all that failed at that price counts as still owed.
@@ -30,12 +30,12 @@ pub(super) struct Book {
     pub payable_below: u32,
     /// By rejected send and by signer, the cents in the repayments of the account and its heirs.
     repaid: BTreeMap<(Ref, Acct), u64>,
-    /// What the agency's payouts of its forfeits have moved.
-    paid_out: BTreeMap<Price, u64>,
     /// Its stand-ins and its heirs' repayments that have moved too little, with what is still owed for each.
     bounced: BTreeMap<Price, Vec<(RepaymentChain, u64)>>,
     /// See [`Debts::excused`].
     pub excused: OnceCell<BTreeMap<Ref, u64>>,
+    /// See [`Debts::early_top_ups`].
+    pub passable: OnceCell<BTreeMap<Ref, u64>>,
 }
 
 pub(super) struct LostSend {
@@ -112,7 +112,7 @@ impl<S: BlockStore> Debts<'_, S> {
         let mut book = Book { is_over_bound, payable_below, ..Book::default() };
         let mut sends = Vec::from_iter(self.winners_from(account, first_to_read).filter_map(|at| self.send(at)));
         sends.extend(self.repayments_by_heirs(account));
-        self.add_repayments(&mut book, account, &sends);
+        self.add_repayments(&mut book, &sends);
         self.add_lost(&mut book, account, &losers, &sends);
         self.add_shortfalls(&mut book, account, &sends);
         book
@@ -138,17 +138,12 @@ impl<S: BlockStore> Debts<'_, S> {
     }
 
     /// `sends` are the account's winners, and then its heirs' repayments.
-    fn add_repayments(&self, book: &mut Book, account: Acct, sends: &[Send]) {
+    fn add_repayments(&self, book: &mut Book, sends: &[Send]) {
         for send in sends {
             if let Some(named) = self.named_by(send).filter(|named| named.price() == send.price()) {
                 let cents = book.repaid.entry((named.at, send.account)).or_default();
                 *cents = cents.saturating_add(send.amount.cents());
             }
-        }
-        let by_agency = self.lattice.agency_payments_for(account).filter_map(|at| self.send(at));
-        for payout in by_agency.filter(Send::is_forfeit_payout) {
-            let cents = book.paid_out.entry(payout.price()).or_default();
-            *cents = cents.saturating_add(self.lattice.moved(payout.at));
         }
     }
 
@@ -240,16 +235,14 @@ impl<S: BlockStore> Debts<'_, S> {
         total(bounced.iter().filter(|(chain, _)| self.makes_good(chain, failed)).map(|(_, cents)| *cents))
     }
 
-    /// What a send has forfeited and the agency has not paid out. `book` is that of its account.
+    /// What a send has forfeited and neither the agency nor its payer has paid. `book` is that of its account.
     pub(super) fn unpaid_forfeit(&self, book: &Book, send: &Send) -> u64 {
         let forfeited = self.forfeited(send);
         if forfeited == 0 {
             return 0;
         }
-        let price = Price::Name(
-            self.forfeit_recipient(send.account, send.to),
-            forfeit_name(self.lattice.network(), &self.lattice.id(send.at)),
-        );
-        forfeited.saturating_sub(book.paid_out.get(&price).copied().unwrap_or(0))
+        let paid_out = self.paid_out(send, self.forfeit_recipient(send.account, send.to), |_| true);
+        let not_topped_up = self.missing(send).saturating_sub(book.repaid_by(send.account, send.at));
+        forfeited.min(not_topped_up).saturating_sub(paid_out)
     }
 }

@@ -30,9 +30,16 @@ struct Gaps {
     filled: VecDeque<(Send, u64)>,
 }
 
+/// The cents of a short send that gaps of each kind cover.
+pub(super) struct Charge {
+    pub send: Send,
+    pub to_filled: u64,
+    pub to_open: u64,
+}
+
 impl Gaps {
-    /// Charges what a send lacks, and returns the part that open gaps have covered.
-    fn charge(&mut self, mut lacks: u64) -> u64 {
+    fn charge(&mut self, send: Send, cents: u64) -> Charge {
+        let mut lacks = cents;
         while lacks > 0
             && let Some((_, filled)) = self.filled.front_mut()
         {
@@ -44,7 +51,7 @@ impl Gaps {
         }
         let covered = lacks.min(self.open);
         self.open -= covered;
-        covered
+        Charge { send, to_filled: cents - lacks, to_open: covered }
     }
 }
 
@@ -55,26 +62,31 @@ impl<S: BlockStore> Debts<'_, S> {
     }
 
     fn read_excuses(&self, account: Acct) -> BTreeMap<Ref, u64> {
-        let (lattice, book) = (self.lattice, self.book(account));
-        let (mut gaps, mut excused, mut claimed) = (Gaps::default(), BTreeMap::new(), BTreeSet::new());
-        let blocks = book.shortfalls.last().map_or(0, |(last, _)| last.seq as usize + 1);
-        self.reads.set(self.reads.get() + blocks as u64);
-        let winners = self.winners_from(account, 0).take(blocks);
+        let book = self.book(account);
+        let blocks = book.shortfalls.last().map_or(0, |(last, _)| last.seq + 1);
+        let charges = self.charges(account, blocks, |send| self.lacks(send)).into_iter();
+        charges.filter(|it| it.to_open > 0 && !book.is_stand_in(&it.send)).map(|it| (it.send.at, it.to_open)).collect()
+    }
+
+    /// Charges so many `cents` of each send among an account's first winners to the gaps before it.
+    pub(super) fn charges(&self, account: Acct, blocks: u32, cents: impl Fn(&Send) -> u64) -> Vec<Charge> {
+        let lattice = self.lattice;
+        let (mut gaps, mut charges, mut claimed) = (Gaps::default(), Vec::new(), BTreeSet::new());
+        let winners = self.winners_from(account, 0).take(blocks as usize);
+        let winners = winners.inspect(|_| self.reads.set(self.reads.get() + 1));
         for at in winners.skip_while(|at| lattice.status(*at).verdict == Verdict::Applied) {
             match (self.claim(at, &mut claimed), self.send(at)) {
                 (Claim::First(source), _) => self.note_claim(&mut gaps, source, lattice.moved(at)),
                 // A node that lacks the loser must not flag its victim.
                 (Claim::Unheld, _) => gaps.open = u64::MAX,
-                (Claim::Nothing, Some(send)) => {
-                    let cents = gaps.charge(self.lacks(&send));
-                    if cents > 0 && !book.is_stand_in(&send) {
-                        excused.insert(at, cents);
-                    }
-                }
+                (Claim::Nothing, Some(send)) => match cents(&send) {
+                    0 => {}
+                    cents => charges.push(gaps.charge(send, cents)),
+                },
                 (Claim::Nothing, None) => {}
             }
         }
-        excused
+        charges
     }
 
     fn note_claim(&self, gaps: &mut Gaps, source: Send, moved: u64) {

@@ -10,6 +10,7 @@
 //! | [`lost`] | which lost sends are discharged. Light wallets use it too. |
 //! | `book` | one account's lost and short debts |
 //! | `excuses` | how much of a short debt is excused |
+//! | `early_top_ups` | what is topped up while the lien may yet take it |
 //! | `heirs` | what an heir owes for a closed account |
 //! | `agency` | what the agency has paid for other accounts |
 //! | `write_off` | which rejections are from before the network had debts |
@@ -18,6 +19,7 @@
 mod agency;
 mod book;
 mod earlier_grants;
+mod early_top_ups;
 mod excuses;
 mod heirs;
 pub mod lost;
@@ -99,6 +101,9 @@ pub enum LiabilityKind {
     InheritedShort,
 }
 
+/// The agency's payments for one account, by purpose and payee.
+type Payouts = BTreeMap<(Option<Purpose>, Acct), Vec<Ref>>;
+
 /// The debts in one state of a lattice.
 pub struct Debts<'a, S> {
     lattice: &'a Lattice<S>,
@@ -106,6 +111,7 @@ pub struct Debts<'a, S> {
     is_settled: bool,
     most_losers: u32,
     books: RefCell<BTreeMap<Acct, Rc<Book>>>,
+    payouts: RefCell<BTreeMap<Acct, Payouts>>,
     settled: OnceCell<Box<Self>>,
     reads: Cell<u64>,
 }
@@ -146,8 +152,8 @@ impl Debt {
 impl<'a, S: BlockStore> Debts<'a, S> {
     /// The debts in all that a lattice holds. It must be up to date.
     pub fn new(lattice: &'a Lattice<S>) -> Self {
-        let (books, settled, reads) = Default::default();
-        Self { lattice, is_settled: false, most_losers: MOST_LOSERS, books, settled, reads }
+        let (books, payouts, settled, reads) = Default::default();
+        Self { lattice, is_settled: false, most_losers: MOST_LOSERS, books, payouts, settled, reads }
     }
 
     /// The debts in its anchored blocks and final losers alone.
@@ -188,7 +194,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         self.book(account).payable().iter().map(|(send, cents)| send.debt(*cents)).collect()
     }
 
-    /// What it owes for its other short sends. Only the agency may pay these, since it can keep a later forfeit.
+    /// What it owes for its other short sends. Beyond [`Debts::early_top_ups`] only the agency may pay these, since it can keep a later forfeit.
     pub fn stuck(&self, account: Acct) -> Vec<Debt> {
         self.book(account).stuck().iter().map(|(send, cents)| send.debt(*cents)).collect()
     }
@@ -208,11 +214,13 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         [self.lost(account), self.due_short(account), self.inherited(account)].concat()
     }
 
-    /// What is due from an account, and what its stand-ins lack even if that cannot be topped up yet.
+    /// What is due from an account, and what its stand-ins lack or it was refunded, even if that cannot be topped up yet.
     pub fn arrears(&self, account: Acct) -> u64 {
         let book = self.book(account);
-        let stand_ins = book.stuck().iter().filter(|(send, _)| book.is_stand_in(send)).map(|(_, cents)| *cents);
-        total(self.due(account).iter().map(|debt| debt.cents).chain(stand_ins))
+        let stuck = book.stuck().iter();
+        let stuck =
+            stuck.map(|(send, cents)| if book.is_stand_in(send) { *cents } else { self.refunded(send).min(*cents) });
+        total(self.due(account).iter().map(|debt| debt.cents).chain(stuck))
     }
 
     /// Whether an account's provisional money is risky because of what it owes. The agency's never is.
@@ -286,6 +294,9 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         let due_of = |debt: &Debt| due.get(&debt.send).copied().unwrap_or(0);
         for debt in self.short(account) {
             add(LiabilityKind::Short, debt, due_of(&debt));
+        }
+        for debt in self.early_top_ups(account) {
+            add(LiabilityKind::Short, debt, debt.cents);
         }
         for closed in predecessors {
             for debt in self.short(closed) {

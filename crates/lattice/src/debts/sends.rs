@@ -147,8 +147,13 @@ impl<S: BlockStore> Debts<'_, S> {
         matches!(self.lattice.status(send).verdict, Verdict::Lost | Verdict::Unfunded)
     }
 
-    /// What a send has forfeited, less what is written off.
+    /// What a send has forfeited, less what is written off, or has gone back to its payer.
     pub(super) fn forfeited(&self, send: &Send) -> u64 {
+        self.taken_by_lien(send) - self.refunded(send)
+    }
+
+    /// The same with what has gone back.
+    pub(super) fn taken_by_lien(&self, send: &Send) -> u64 {
         match self.whole_forfeit(send) {
             0 => 0,
             cents => self.lattice.write_off().spared_forfeit(&self.lattice.id(send.at), cents),
@@ -171,7 +176,8 @@ impl<S: BlockStore> Debts<'_, S> {
         }
         let write_off = self.lattice.write_off();
         let lacks = send.amount.cents() - self.lattice.moved(send.at) - self.whole_forfeit(send);
-        if write_off.sends() == 0 { lacks } else { write_off.spared(&self.lattice.id(send.at), lacks) }
+        let spared = if write_off.sends() == 0 { lacks } else { write_off.spared(&self.lattice.id(send.at), lacks) };
+        spared + self.refunded(send)
     }
 
     pub(super) fn repayment_chain(&self, send: Send) -> RepaymentChain {

@@ -10,6 +10,8 @@ use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Discharge, Hash, L
 
 /// `KESTREL_DEBT_SEEDS` asks for another number.
 const SEEDS: &str = "40";
+/// Only a directed case is sure to give these questions a real answer.
+const RARE: [&str; 2] = ["early_top_ups", "refundable"];
 
 struct Economy {
     fixture: Fixture,
@@ -102,6 +104,12 @@ impl Economy {
             "due_short" => listed(debts.due_short(account)),
             "inherited" => listed(debts.inherited(account)),
             "stuck" => listed(debts.stuck(account)),
+            "early_top_ups" => listed(debts.early_top_ups(account)),
+            "refundable" => {
+                let forced = lattice.winners(account).iter().filter(|at| lattice.forfeited(*at) > 0);
+                let settled = forced.filter(|at| lattice.forfeited(*at) == lattice.forfeited_for_good(*at));
+                vec![settled.map(|at| debts.refundable_forfeit(at)).sum::<u64>().to_string()]
+            }
             "held_back" => vec![debts.held_back(account).to_string()],
             "arrears" => vec![debts.arrears(account).to_string()],
             "settled_arrears" => vec![Debts::settled(lattice).arrears(account).to_string()],
@@ -162,7 +170,8 @@ fn seeds() -> String {
 
 #[test]
 fn debts_agree_with_the_model_on_the_directed_cases() {
-    assert!(compare(&["cases"])["arrears"] > 0);
+    let seen = compare(&["cases"]);
+    assert!(["arrears"].iter().chain(&RARE).all(|question| seen[*question] > 0));
 }
 
 #[test]
@@ -178,5 +187,8 @@ fn debts_agree_with_the_model_on_few_prices_and_many_restores() {
 #[test]
 fn debts_agree_with_the_model_on_hostile_economies() {
     let seen = compare(&["hostile", "0", &seeds()]);
-    assert!(seen.values().all(|count| *count > 0), "some question never had a real answer");
+    assert!(
+        seen.iter().all(|(question, count)| *count > 0 || RARE.contains(&question.as_str())),
+        "some question never had a real answer"
+    );
 }

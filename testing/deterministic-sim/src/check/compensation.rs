@@ -91,7 +91,11 @@ impl World {
         let agency = self.fixture.network.agency_address();
         let payee = oracle.terms(forced).map(|terms| if terms.to == agency { forced.account } else { terms.to });
         let pays_payee = matches!(payout.body, Body::Send { to, .. } if Some(to) == payee);
-        ensure!(pays_payee, "the agency pays the forfeit of {forced:?} to another account");
+        // So may that of a payer who had claimed a rejected send, and may have passed its repayment on.
+        let has_failed = |id: BlockId| oracle.finals.get(&id).is_some_and(|it| it.verdict != Verdict::Applied);
+        let is_refund = matches!(payout.body, Body::Send { to, .. } if to == forced.account)
+            && oracle.chain(forced).any(|(_, block)| block.source_id().is_some_and(has_failed));
+        ensure!(pays_payee || is_refund, "the agency pays the forfeit of {forced:?} to another account");
         let blocks = oracle.chain(prev).map(|(_, block)| block).chain([payout]);
         let paid: u64 =
             blocks.filter(|it| it.body.purpose() == name || repaid_by(it) == Some(*forced)).map(cents).sum();

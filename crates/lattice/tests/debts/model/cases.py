@@ -320,6 +320,41 @@ def forced_and_then_wiped(w):
     assert w.has(*"AC") == [20, 20]
 
 
+def force_with_a_missing_and_a_lost_source(w):
+    missing = w.buy("B", HAMLET, "A", 10)
+    loser = w.buy("D", HAMLET, "A", 20)
+    short = w.buy("A", HAMLET, "C", 25)
+    w.wipe("D"), w.buy("D", TOWN, "E", 1), w.settle()
+    w.carry([short.id, loser.id], TOWN, sources=False), w.settle(), w.force()
+    return missing, loser, short
+
+
+@case(A=1, B=10, D=40)
+def a_forfeit_that_an_absent_payer_may_have_topped_up_is_hers(w):
+    missing, _, short = force_with_a_missing_and_a_lost_source(w)
+    w.tend(w.phone("D")), w.carry([missing.id], TOWN), w.settle()
+    assert (w.ledger.forfeited(short), w.ledger.refund(short)) == (10, 6)
+
+
+@case(A=1, B=10, D=40)
+def a_missing_send_keeps_no_repayment_from_being_passed_on(w):
+    """A's send is forced while B's is missing, and D's has lost. D's repayment, A's top-up, which may be out of the
+    agency's sight, B's late send and the payout of the forfeit then come in any order."""
+    missing, loser, short = force_with_a_missing_and_a_lost_source(w)
+    steps = [
+        lambda: w.tend(w.phone("D")),
+        lambda: (w.bring_checkpoints(TOWN, VILLAGE), w.carry([loser.id], VILLAGE), w.tend(Phone("A", VILLAGE))),
+        lambda: w.carry([missing.id], TOWN),
+        w.run_agency,
+    ]
+    is_in_order = w.rng.random() < 0.3
+    for step in steps if is_in_order else w.rng.choices(steps, k=8):
+        step(), w.settle()
+    assert not is_in_order or w.view(VILLAGE).repaid(short) == 20
+    w.finish()
+    assert w.has(*"ABCD") == [6, 0, 25, 19]
+
+
 @case(A=10)
 def repaid_in_parts_and_then_retried(w):
     send = w.buy("A", HAMLET, "C", 10)

@@ -100,6 +100,16 @@ def print_answers(view: View, index: dict[str, int]) -> None:
         print("expect", account, "due_short", *listed(view.due_short(account)))
         print("expect", account, "inherited", *listed(view.inherited(account)))
         print("expect", account, "stuck", *listed(view.stuck(account)))
+        print("expect", account, "early_top_ups", *listed(view.early_top_ups(account)))
+        forced = [
+            b
+            for b in sends
+            if b.anchored and 0 < view.settled.forfeited(b) + view.refunded(b) == view.results[b.id].forfeited
+        ]
+        refundable = sum(
+            view.refund(b) - sum(it.amount for it in view.paid_out(b, account)) for b in forced if b.to != account
+        )
+        print("expect", account, "refundable", refundable)
         print("expect", account, "held_back", view.held_back(account))
         print("expect", account, "needs_finality", *(index[send.id] for send in sends if view.needs_finality(send)))
         if account != "G":

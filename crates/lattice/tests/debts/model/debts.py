@@ -162,8 +162,26 @@ class View:
         return sure
 
     def shortfall(self, send):
-        result = self.results[send.id]
-        return 0 if send.to == send.account else send.amount - result.moved - result.forfeited
+        return 0 if send.to == send.account else send.amount - self.results[send.id].moved - self.forfeited(send)
+
+    def paid_out(self, send, to):
+        """The agency's payouts to this account of what a send has forfeited."""
+        return [b for b in self.inbox[to] if self.forfeits.get(b.id) == send.id]
+
+    def refunded(self, send):
+        """What has gone back to its payer for good, who then owes it. See `passable`."""
+        forfeited = self.results[send.id].forfeited
+        if not forfeited or send.to in (send.account, AGENCY):
+            return 0
+        return min(forfeited, sum(b.amount for b in self.paid_out(send, send.account) if b.anchored))
+
+    def topped_up(self, send):
+        """What its own account has signed to make it good."""
+        own = self.chain[send.account]
+        return sum(b.amount for b in own if self.named(b) == send.id and self.price(b) == self.price(send))
+
+    def forfeited(self, send):
+        return self.results[send.id].forfeited - self.refunded(send)
 
     def shortfalls(self, account):
         """(send, cents) for winners that have moved too little so far, less what repays them."""
@@ -215,9 +233,8 @@ class View:
         )
         for b in (b for who in debtors for b in self.chain[who] if self.results[b.id].forfeited):
             if b.id == failed.id or self.makes_good(b, failed):
-                cents += self.results[b.id].forfeited - sum(
-                    p.amount for p in self.inbox[b.to] if self.forfeits.get(p.id) == b.id
-                )
+                unrepaid = max(0, b.amount - self.results[b.id].moved - self.topped_up(b))
+                cents += max(0, min(self.forfeited(b), unrepaid) - sum(p.amount for p in self.paid_out(b, b.to)))
         for b, owed in self.lost_debts(failed.account):
             if b.id == self.original(failed):
                 cents += owed
@@ -238,28 +255,57 @@ class View:
 
     def excused(self, account):
         """For each short send, the cents that it lacks only because somebody still owes them to her."""
-        excused, still_open, filled = Counter(), 0, {}
+        charges = self.charges(account, self.shortfall)
+        return Counter({b.id: cents for b, _, cents in charges if not self.stands_in(b) or BREAK == "excuse-stand-ins"})
+
+    def charges(self, account, charge):
+        """Her sends, each with the parts of `charge(send)` that filled gaps and open gaps cover."""
+        still_open, filled = 0, {}
         for block, source in self.claims(account):
             if source:
                 moved = self.results[block.id].moved
                 for failed in filled:
                     if self.makes_good(source, failed) and BREAK != "old-gaps":
                         filled[failed] = max(0, filled[failed] - moved)
-                if gap := self.shortfall(source) + self.results[source.id].forfeited:
+                if gap := self.shortfall(source) + self.forfeited(source):
                     owed = min(gap, self.outstanding(source))
                     still_open += owed
                     filled[source] = 0 if BREAK == "netting" else gap - owed
             elif block.source and block.source not in self.blocks and BREAK != "unheld-gaps":
                 still_open = rule.MOST_MONEY
-            elif block.kind == "send" and (lacks := self.shortfall(block)):
+            elif block.kind == "send" and (lacks := charge(block)):
                 for failed, cents in list(up_to(lacks, filled.items())):
                     filled[failed] -= cents
                     lacks -= cents
                 cents = min(lacks, still_open)
                 still_open -= cents
-                if not self.stands_in(block) or BREAK == "excuse-stand-ins":
-                    excused[block.id] = cents
-        return excused
+                yield block, charge(block) - lacks, cents
+
+    def passable(self, account):
+        """For each short send, the cents that it failed to move because of income that has been made good since.
+        Her wallet tops those up though the lien may yet take them, so the agency never pays them to the payee."""
+        if account in self.heir:
+            return Counter()
+        view = self.settled
+        charges = view.charges(account, lambda b: view.shortfall(b) + view.forfeited(b))
+        return Counter({b.id: cents for b, cents, _ in charges if b.to not in (account, AGENCY)})
+
+    def early_top_ups(self, account):
+        """What her wallet pays unasked of her stuck shortfalls."""
+        stuck = self.stuck(account)
+        passable = self.passable(account) if stuck else {}
+        debts = [(send, min(cents, passable[send.id] - self.repaid(send))) for send, cents in stuck]
+        return [(send, cents) for send, cents in debts if cents > 0]
+
+    def refund(self, send):
+        """All that the agency gives back to a forced send's payer, whether or not it has yet."""
+        if send.to in (send.account, AGENCY):
+            return 0
+        result, signed = self.results[send.id], self.settled.topped_up(send)
+        topped_up = signed if BREAK == "race" else max(signed, self.passable(send.account)[send.id])
+        left = result.forfeited - sum(b.amount for b in self.paid_out(send, send.to))
+        cents = min(left, topped_up - (send.amount - result.moved - result.forfeited))
+        return max(cents, sum(b.amount for b in self.paid_out(send, send.account)))
 
     def due_short(self, account):
         """The short debts that her wallet pays unasked."""
@@ -288,7 +334,8 @@ class View:
         """While this is above zero, the account's provisional money is risky."""
         cents = total(self.due(account))
         if BREAK not in ("empty-promises", "all-short", "pool", "forks-only"):
-            cents += sum(lacks for send, lacks in self.stuck(account) if self.stands_in(send))
+            for send, lacks in self.stuck(account):
+                cents += lacks if self.stands_in(send) else min(lacks, self.refunded(send))
         return cents
 
     def held_back(self, account):
@@ -342,8 +389,8 @@ class View:
                 yield from up_to(came - sum(b.amount for b in self.heirs_blocks(old) if self.named(b) in own), debts)
 
     def stuck(self, account):
-        """Shortfalls behind a receive that still waits. Only the agency may pay these, since it can keep a
-        later forfeit."""
+        """Shortfalls behind a receive that still waits. Beyond `early_top_ups` only the agency may pay these, since
+        it can keep a later forfeit."""
         payable = dict(self.short_debts(account))
         return [(send, cents) for send, cents in self.shortfalls(account) if send not in payable]
 

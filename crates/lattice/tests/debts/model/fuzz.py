@@ -27,6 +27,7 @@ BREAK plants one mistake, which must fail here or in cases.py:
     one-for-all       one winner can discharge several losers of one branch
     repay-repayments  a lost repayment is a debt
     early, lien       a shortfall is topped up while a flip, or the lien, can change it
+    race              the agency pays a payee the forfeit that an unseen top-up may have paid
     by-amount         a retry is matched by the amount sent, and not by the face amount
     key-lives         the old key signs after `close`
     lists-only        a lost grant is paid again only if its list is run again
@@ -258,7 +259,7 @@ class World:
 
     def debts(self, view, account, ask):
         """What is due beside her lost sends. Then, if she is there to ask, the late payments of her closed accounts."""
-        if (debts := [*view.due_short(account), *view.inherited(account)]) or not ask:
+        if (debts := [*view.due_short(account), *view.early_top_ups(account), *view.inherited(account)]) or not ask:
             return debts
         known = self.addresses[account[0]]
         for old in reversed(known[: known.index(account)]):
@@ -434,10 +435,12 @@ class World:
             if all(
                 view.results[b.id].final or not view.results[b.id].moved for b in view.chain[send.account][: send.seq]
             ):
-                lacking = min(view.results[id].forfeited, send.amount - view.results[id].moved - view.repaid(send))
-                if (cents := lacking - sum(b.amount for b in view.chain[AGENCY] if self.forfeits.get(b.id) == id)) > 0:
-                    self.forfeits[self.sign(phone, "send", send.to, cents).id] = id
-                    self.seen["forfeits paid out"] += 1
+                result, refund = view.results[id], view.refund(send)
+                lacking = min(result.forfeited - refund, send.amount - result.moved - view.repaid(send))
+                for to, whole in ({send.account: refund} | {send.to: lacking}).items():
+                    if (cents := whole - sum(b.amount for b in view.paid_out(send, to))) > 0:
+                        self.forfeits[self.sign(phone, "send", to, cents).id] = id
+                        self.seen["forfeits paid out" if to == send.to else "forfeits refunded"] += 1
 
     # Cheats, their mules, and thieves
 
@@ -655,7 +658,7 @@ class World:
         for b in view.blocks.values():
             if b.kind == "send" and (cents := view.results[b.id].moved) and not skip(b):
                 first = self.original(b)
-                if first.id in self.order_of:
+                if first.id in self.order_of and (b.id not in self.forfeits or b.to == first.to):
                     paid[self.sale(self.order_of[first.id])] += cents
         return paid
 
@@ -758,7 +761,7 @@ class World:
                     view.results[b.id].moved for b in view.chain[who] if b.id in self.notes and b.id not in self.tapped
                 )
                 seen["victims who never forked"] += 1
-                wronged += taken > came
+                wronged += taken > came + sum(view.refunded(b) for b in view.chain[who])
         seen["victims charged more than came back"] += wronged
         for old in view.heir:
             assert not view.balance(old) and not view.unclaimed(old), "money is stuck in a closed account"
