@@ -32,7 +32,6 @@ class Act:
 
     def play(self) -> Json:
         """Returns what clients were told, and the ledger's last dump."""
-        self.bridge_the_road()
         try:
             self.start_with_a_double_spend()
             return self.close_and_compensate()
@@ -40,16 +39,6 @@ class Act:
             return {"stuck": str(stuck)}
         finally:
             self.agency.kill()
-
-    def bridge_the_road(self) -> None:
-        """Nobody hears a closed phone. If the stolen one is the only way to the ledger, link its neighbours."""
-        reached = [self.ledger]
-        for node in reached:
-            reached += [other for other in node.neighbours if other not in reached and other not in self.closed]
-        near = next(node for node in self.stolen.neighbours if node in reached)
-        for node in self.stolen.neighbours:
-            if node not in reached and node not in self.closed:
-                node.flags += ["--peer", f"{rig.HOST}:{near.port}"]
 
     def start_with_a_double_spend(self) -> None:
         """A cheat's wallet repays what it can. So he pays a cut-off neighbour, and then spends everything in town."""

@@ -275,7 +275,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Retired notaries passed for a quorum, and held up a new key](retired-notaries.md) |
 | | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
-| | [Closing a phone cuts off those behind it](closed-relay.md) |
+| | [Closing a phone cut off those behind it](closed-relay.md) |
+| | [Two failures that had not been traced](two-failures-traced.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [A balance dipped when the road opened](balance-dips-when-the-road-opens.md) |

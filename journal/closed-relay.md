@@ -1,10 +1,20 @@
-# Closing a phone cuts off those behind it (open)
+# Closing a phone cut off those behind it
 
-**Found by** [the eleventh check from outside](promise-check-11.md). An heir's only road to the ledger led through the closed phone, and nobody hears a closed key.
-`bench/closings.py` has since linked that phone's neighbours, which hides it. `a_phone_whose_only_relay_is_closed…` shows it, and is expected to fail.
+**Found by** [the eleventh check from outside](promise-check-11.md).
 
-No cure was built. A closed key cannot be trusted to relay only what others say. As a neighbour it gets back its budgets, its routes, and its word as a witness,
-and dismissing it is the only remedy for [keys that flood](b27-two-keys.md). The tests of a stolen key require that it has no link.
+**How it showed.** An heir's only road to the ledger led through the closed phone, so she never got her money. `bench/closings.py` then linked that phone's neighbours, which hid the bug.
 
-A cure needs two kinds of closing, so that a lost phone may go on relaying, or a link that carries only sealed circuits between two open keys.
-Until then those phones trade among themselves as any cut-off village does, and a walker or another neighbour settles their payments.
+**Cause.** Nobody heard a closed key, since dismissing it is the only remedy for [keys that flood](b27-two-keys.md).
+
+**Fix.** A closed key's new link is not a neighbour's. It carries only what no relay is trusted with in any case: routes, standings, and other accounts' queries, reports and circuits.
+Its blocks, offers, receipts, floods, distances and own queries are still dropped. Its route counts only if that leads to the ledger through another's gateway, and no open neighbour has a way round it.
+A closed full node passes circuits on, as a light wallet does. The link in `bench/closings.py` is gone.
+
+We did not use the floor under routes, though that would give the key less power. Every device of the catchment would pay for the floods of the phones behind it.
+
+**Cost.** A link that is up at the closing ends, and is dialled again after 10 s. A closed key can use one link's share of a relay for worthless queries.
+Where the ledger is out of reach, it can claim a false route for a minute or two, which delays sales there. It is then ignored for five minutes, and for twice as long each time, up to an hour.
+
+**What remains.** The ledger takes no link from a closed key, so a closed gateway must be replaced.
+
+**Tests.** In `device/tests/closing.rs`: `a_phone_whose_only_relay_is_closed…` for both roles, `an_heir_behind_her_old_phone…`, `a_closed_relay_is_not_used_while…` and `a_closed_key_s_false_route…`. The tests of what a stolen key cannot do are unchanged.

@@ -1,6 +1,6 @@
 //! What a device stops doing for a key once it has heard that the key's account is closed.
 //!
-//! The key is no neighbour any more, so it has no budget there. What it sends through others is dropped too: its queries, and its
+//! The key is no neighbour any more, and can only [relay](crate::closed_relays). What it sends through others is dropped too: its queries, and its
 //! answers, which ends a certificate. Blocks are still admitted from anybody else, so that all nodes go on reaching the same verdicts.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use kestrel_sync::{Peer, Timer};
 use crate::any_role::AnyRole;
 use crate::{Action, Context, Device, StandingMessage};
 
-/// The links of closed keys. Each stays open and unheard for a while, so that the other end gets the standing that tells it why.
+/// The links of closed keys that are to end. Each stays open and unheard for a while, so that the other end gets the standing that tells it why.
 #[derive(Default)]
 pub(crate) struct DismissedLinks {
     links: BTreeMap<Peer, Dismissed>,
@@ -41,10 +41,8 @@ impl DismissedLinks {
 
     pub fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
         self.links.retain(|&peer, link| {
-            if !link.is_told && role.standings().is_closed(&link.address) {
-                let standing = role.standings().get(&link.address).cloned();
-                cx.send(peer, StandingMessage::of(role.network(), Vec::from_iter(standing)));
-                link.is_told = true;
+            if !link.is_told {
+                link.is_told = tell_standing(role, cx, peer, &link.address);
             }
             let has_expired = cx.clock.expired(Timer::DismissedLink, link.since);
             if has_expired {
@@ -53,6 +51,16 @@ impl DismissedLinks {
             !has_expired
         });
     }
+}
+
+/// Sends a closed key its standing. False if that has not come yet.
+pub(crate) fn tell_standing<D: Disk>(role: &AnyRole<D>, cx: &mut Context<D>, peer: Peer, address: &Address) -> bool {
+    if !role.standings().is_closed(address) {
+        return false;
+    }
+    let standing = role.standings().get(address).cloned();
+    cx.send(peer, StandingMessage::of(role.network(), Vec::from_iter(standing)));
+    true
 }
 
 /// Whose question or answer a message is, if it is one that neighbours relay.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use kestrel_device::{Message, StandingMessage};
 use kestrel_lattice::debts::reimbursement_name;
 use kestrel_lattice::{Body, Purpose, Verdict};
+use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::{AccountStanding, Finding, Flag};
 use kestrel_wallet::{Check, Refusal};
 
@@ -114,8 +115,8 @@ fn a_closed_keys_queries_go_no_further_than_the_first_device_that_has_heard() {
     mesh.meddle(move |_, to, message| {
         let asker = match &message {
             Message::Standings(_) => return Vec::new(),
-            Message::Light(kestrel_light::Message::Query { query, .. }) => Some(query.question.asker),
-            Message::Light(kestrel_light::Message::FloodedQuery(flooded)) => Some(flooded.query.question.asker),
+            Message::Light(Light::Query { query, .. }) => Some(query.question.asker),
+            Message::Light(Light::FloodedQuery(flooded)) => Some(flooded.query.question.asker),
             _ => None,
         };
         if asker == Some(stolen) {
@@ -174,17 +175,65 @@ fn a_thief_of_the_ledgers_key_cannot_end_anybodys_links() {
     mesh.throughout(5, |mesh| !mesh[STALL].is_closed(&mesh.address(GATEWAY)));
 }
 
-/// See journal/closed-relay.md.
 #[test]
-#[should_panic(expected = "the heir is cut off")]
 fn a_phone_whose_only_relay_is_closed_still_reaches_the_ledger() {
+    for kinds in ["LGlll", "LGFll", "LGlFF", "LGFFF"] {
+        let mut mesh = Mesh::new(kinds);
+        close(&mut mesh);
+        mesh.cut_off(HEIR);
+        mesh.chain(&[GATEWAY, STOLEN, HEIR, STALL]);
+        mesh.wait(10);
+        let purchase = mesh.pay(HEIR, STALL, 1);
+        mesh.wait(300);
+        assert!(mesh.is_saved(HEIR, &purchase));
+        assert!(mesh.is_final(STALL, &purchase), "{kinds}: the heir is cut off");
+    }
+}
+
+#[test]
+fn an_heir_behind_her_old_phone_gets_her_money_and_goes_on_paying_after_a_restart() {
+    let mut mesh = Mesh::new("LGlll");
+    mesh.redials = true;
+    mesh.chain(&[LEDGER, GATEWAY, STOLEN, HEIR, STALL]);
+    mesh.wait(10);
+    mesh.town.close(STOLEN, HEIR);
+    mesh.publish_to(LEDGER);
+    mesh.within(60, |mesh| mesh[STALL].is_closed(&mesh.address(STOLEN)) && mesh.balance(HEIR) == 2 * BALANCE);
+    for idle_seconds in [30, 1500] {
+        mesh.wait(idle_seconds);
+        let purchase = mesh.pay(HEIR, STALL, 1);
+        mesh.within(10, |mesh| mesh.is_final(STALL, &purchase));
+    }
+    mesh.lose_disk(HEIR);
+    mesh.join(STOLEN, HEIR);
+    mesh.within(30, |mesh| mesh[HEIR].may_sign() && mesh.balance(HEIR) == 2 * BALANCE - 2);
+}
+
+#[test]
+fn a_closed_relay_is_not_used_while_there_is_a_longer_way_round() {
+    let mut mesh = Mesh::new("LGlllll");
+    close(&mut mesh);
+    mesh.cut_off(STALL);
+    mesh.chain(&[HEIR, 5, 6, STALL]);
+    mesh.wait(10);
+    mesh.chain(&[GATEWAY, STOLEN, STALL]);
+    mesh.throughout(100, |mesh| !mesh[STALL].route().unwrap().passes(&mesh.address(STOLEN)));
+}
+
+#[test]
+fn a_closed_key_s_false_route_is_soon_ignored_even_on_a_new_link() {
     let mut mesh = Mesh::new("LGlll");
     close(&mut mesh);
-    mesh.cut_off(HEIR);
-    mesh.chain(&[GATEWAY, STOLEN, HEIR, STALL]);
-    mesh.wait(10);
+    mesh.cut_off(LEDGER);
+    mesh.wait(400);
+    let lie = Light::Route(Some(Route { destination: Destination::Ledger, path: vec![[1; 4], [2; 4], [3; 4]] }));
+    mesh.meddle(move |from, _, message| if from == STOLEN { vec![lie.clone().into()] } else { vec![message] });
+    mesh.join(STOLEN, STALL);
+    mesh.within(5, |mesh| mesh.route(STALL) == Some((Destination::Ledger, 3)));
+    mesh.wait(100);
+    mesh.cut_off(STOLEN);
+    mesh.join(STOLEN, STALL);
+    mesh.throughout(240, |mesh| mesh.route(STALL) == Some((Destination::Certified, 2)));
     let purchase = mesh.pay(HEIR, STALL, 1);
-    mesh.wait(300);
-    assert!(mesh.is_saved(HEIR, &purchase));
-    assert!(mesh.is_final(STALL, &purchase), "the heir is cut off");
+    mesh.within(2, |mesh| mesh.is_claimed(STALL, &purchase) && mesh.check(STALL, &purchase) == Check::Passed);
 }

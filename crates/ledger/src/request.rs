@@ -64,6 +64,11 @@ pub(crate) enum Done {
 }
 
 impl Request {
+    /// Whether it is the first attempt to store an entry that the ledger has signed.
+    pub fn has_new_entry(&self) -> bool {
+        matches!(self.task, Task::Commit(_))
+    }
+
     /// Does the work, and waits until it is durable.
     pub fn run(self, database: &mut dyn Database) -> Response {
         Response(self.try_run(database))

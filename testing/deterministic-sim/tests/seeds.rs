@@ -242,3 +242,9 @@ fn the_agency_repays_a_debt_of_an_account_that_was_closed_to_it() {
 fn a_solvent_owner_is_cleared_after_forced_sends() {
     replay(91032558);
 }
+
+/// The check was wrong: the database had failed once, and the stored entry was judged by blocks that came after its signing.
+#[test]
+fn an_entry_that_is_stored_late_is_judged_by_what_its_signer_held() {
+    [1500009285, 1500009477, 1500010428, 1500010713, 2305843009377117003].into_iter().for_each(replay);
+}

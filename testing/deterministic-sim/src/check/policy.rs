@@ -24,7 +24,7 @@ const INTERVALS_OF_GRACE: u32 = 10;
 pub struct View {
     host: usize,
     /// The number that it would sign.
-    number: u64,
+    pub number: u64,
     /// Its blocks that were not final.
     outcomes: BTreeMap<BlockId, Outcome>,
     cheats: BTreeSet<Address>,

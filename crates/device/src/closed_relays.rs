@@ -1,0 +1,120 @@
+//! A phone whose account is closed may be the only relay of the phones behind it, so it is still a relay of last resort.
+//!
+//! It is no neighbour. Its link carries routes, standings, and other accounts' queries, reports and circuits. Its
+//! route counts only if that leads through another's gateway to the ledger, and no open neighbour has a way round it. If that
+//! route brings no answers, it is ignored for five minutes, and then for twice as long each time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, PublicKey};
+use kestrel_light::{Destination, Message as Light, Route};
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, Timer};
+
+use crate::links::Neighbour;
+use crate::revocation::{signer_of, tell_standing};
+use crate::{Device, Message, Offence};
+
+/// What a device knows of each closed key that has linked to it. That outlasts the link.
+#[derive(Default)]
+pub(crate) struct ClosedRelays {
+    keys: BTreeMap<Address, ClosedKey>,
+}
+
+#[derive(Default)]
+struct ClosedKey {
+    /// Its last announcement on its present link.
+    route: Option<Route>,
+    /// Whether that link has carried its standing.
+    is_told: bool,
+    /// Since when a route of its has counted, with no answer from the ledger.
+    unproved_since: Option<Duration>,
+    failures: u32,
+    ignored_until: Duration,
+}
+
+impl<D: Disk> Device<D> {
+    /// Takes a new link of a closed key. It gets one at a time, and none to the ledger itself.
+    pub(crate) fn add_closed_link(&mut self, peer: Peer, key: PublicKey) {
+        let address = key.address();
+        let has_link = self.cx.closed_links.values().any(|link| link.address == address);
+        if has_link || peer.is_circuit() || !self.role.has_owner() {
+            return self.dismissed.add(&mut self.cx, peer, address);
+        }
+        let known = self.closed_relays.keys.entry(address).or_default();
+        (known.route, known.is_told) = (None, false);
+        // Even a full node is only a relay now, so the full nodes behind it need circuits.
+        self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key) });
+        self.standings.gossip.link_up(peer, address, self.cx.identity.address());
+        self.cx.router.link_up(peer, address);
+        self.cx.relay.link_up(peer, address);
+        self.circuits.switch.link_up(peer, address);
+    }
+
+    /// Handles a message of so many bytes on such a link.
+    pub(crate) fn hear_closed_link(&mut self, peer: Peer, message: Message, bytes: usize) -> Result<(), Offence> {
+        match message {
+            Message::Light(Light::Route(route)) => {
+                self.closed_relays.keys.entry(self.cx.address_of(peer)).or_default().route = route;
+            }
+            Message::Light(light) if is_relayed(&light) && !signer_of(&light).is_some_and(|it| self.is_closed(&it)) => {
+                return self.receive_for_light_wallets(peer, light, bytes);
+            }
+            Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
+            Message::Restart { .. } => self.hang_up(peer),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Gives the router the closed keys' routes that count now, and withdraws the others.
+    pub(crate) fn poll_closed_relays(&mut self) {
+        for (peer, address) in Vec::from_iter(self.cx.closed_links.iter().map(|(peer, link)| (*peer, link.address))) {
+            let known = self.closed_relays.keys.entry(address).or_default();
+            if !known.is_told {
+                known.is_told = tell_standing(&self.role, &mut self.cx, peer, &address);
+            }
+            let route = self.review_closed_route(peer, address);
+            if self.cx.router.heard(peer) != route.as_ref() {
+                self.hear_route(peer, route);
+            }
+        }
+    }
+
+    fn review_closed_route(&mut self, peer: Peer, address: Address) -> Option<Route> {
+        let is_needed = !self.has_way_round(&address);
+        let (known, router, clock) = (self.closed_relays.keys.get_mut(&address)?, &self.cx.router, &self.cx.clock);
+        if router.reach(clock).proved == Some(Destination::Ledger) {
+            known.unproved_since = None;
+        } else if router.heard(peer).is_some() {
+            let is_overdue = clock.expired(Timer::LongestCheck, *known.unproved_since.get_or_insert(clock.now()));
+            if is_overdue && !(router.is_working() && router.healed_at().is_some()) {
+                known.ignored_until =
+                    clock.now() + Timer::QueryLifetime.backoff(Timer::FailedClosedRelay, known.failures);
+                (known.unproved_since, known.failures) = (None, known.failures + 1);
+            }
+        }
+        let route = known.route.as_ref()?;
+        let has_other_gateway = route.links() >= 2 && route.gateway().is_some();
+        if is_needed && has_other_gateway && clock.reached(known.ignored_until) { Some(route.clone()) } else { None }
+    }
+
+    fn has_way_round(&self, closed: &Address) -> bool {
+        let me = self.cx.identity.address();
+        let mut open = self.cx.router.routed_neighbours().filter(|(peer, _)| self.cx.neighbours.contains_key(peer));
+        open.any(|(_, route)| route.destination == Destination::Ledger && !route.passes(closed) && !route.passes(&me))
+    }
+}
+
+fn is_relayed(message: &Light) -> bool {
+    matches!(
+        message,
+        Light::Query { .. }
+            | Light::Report(..)
+            | Light::Renewal(..)
+            | Light::Cancel(_)
+            | Light::Closed(_)
+            | Light::Circuit(..)
+    )
+}
