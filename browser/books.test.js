@@ -84,6 +84,18 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(desk, ".statement .note.bad", "before the first");
   });
 
+  test("with staff, the console ends the agency's wait", async (t) => {
+    const office = await new Office(t).install();
+    const page = await nameStaff(office);
+    // The wait is staged. regressions/staff_disks.py has a real one.
+    await page.route("**/v1/status", (route) => route.fulfill({ json: { can_overrule: true, may_sign: false, waits_for: "own_blocks" } }));
+    const answered = page.waitForResponse("**/v1/wallet/overrule");
+    page.once("dialog", (dialog) => dialog.accept());
+    await click(page, "Stop waiting");
+    const answer = await answered;
+    assert.deepEqual([answer.status(), answer.request().postDataJSON()], [200, { confirm: true, wait: "own_blocks" }]);
+  });
+
   test("with staff, a mint that made nothing says so", async (t) => {
     const office = await withTwins(t);
     const other = await nameStaff(office);

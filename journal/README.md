@@ -312,6 +312,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A household was paid twice after a fork or lost books](household-paid-twice.md) |
 | | [A kiosk on an empty disk enrolled past its quota](kiosk-forgot-its-count.md) |
 | | [A backup replaced the only copy of the books](books-backups.md) |
+| | [Duplicates were paid, and recalls closed accounts in use](register-and-recalls-again.md) |
 | | [Lost books paid a duplicate, and spent a stall's cash](after-lost-books.md) |
 | | [A voided cash-out left the wrong sum owed](voided-cash-outs.md) |
 | | [A service stopped scanning or starting, and the reports' other leads](services-and-leads.md) |

@@ -1,15 +1,20 @@
 #!/usr/bin/env python3
-"""Only the agency's latest order is carried out, after a damaged log of orders and after a new ledger key."""
+"""Only the agency's latest order is carried out, after a damaged log of orders, an outage or a new ledger key."""
 
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
+import rig
+from agency_cases import final_money, next_recall
 from operator_cases import close, heir_of, name_new_key, ok
 from rigs.cases import CASES, case, main
+from rigs.console import done, register
+from rigs.programme import Programme
 from rigs.waiting import need, poll
 from rigs.world import Mesh, running, settled
 
-CASES.clear()  # those of the file above
+CASES.clear()  # those of the files above
 
 
 def use_up_quota(mesh: Mesh) -> None:
@@ -101,6 +106,30 @@ def new_key_recalls_an_account_that_has_come_into_use(binary: Path, trigger: boo
         poll(lambda: (agency.call(f"closings/{idle}") or {}).get("state") == "closed", bool, 20 if trigger else 90)
         state = agency.call(f"closings/{idle}")["state"]
         return state == wanted, f"the recall is {state}"
+
+
+@case
+def recall_listed_as_in_use_is_carried_out_after_a_short_outage(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency's uplink drops just as it recalls a grant. A neighbour pays the owner there, so the recall is
+    `in-use`. With the trigger the uplink returns before the link has timed out."""
+    with Programme(binary) as office:
+        uplink = rig.Link(SimpleNamespace(port=office.ports["ledger"]), delay_s=0.3)
+        uplink.up = True
+        office.stop("agency")
+        office.start("agency", "--ledger", uplink.address)
+        late = register(office, "late")
+        register(office, "neighbour")
+        office.start("neighbour", "--light", near="agency")
+        office.grant(["late", "neighbour"])
+        need(lambda: next_recall(office)["accounts"] == [late] and final_money(office, "neighbour"), "grants")
+        recall, uplink.up = next_recall(office), False
+        done(office, "POST recalls", recall)
+        office.pay("neighbour", "late", 2000)
+        time.sleep(1 if trigger else 30)
+        before, uplink.up = office.get("agency", f"closings/{late}").get("state"), True
+        after = poll(lambda: office.get("agency", f"closings/{late}"), lambda it: it.get("forwarded") == 7000, 20)
+        seen = f"the recall was {before}, is {after.get('state')}, and took {after.get('forwarded')}"
+        return after.get("state") != "closed", seen
 
 
 if __name__ == "__main__":

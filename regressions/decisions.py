@@ -148,5 +148,129 @@ def household_closed_to_a_neighbours_phone_leaves_the_register(binary: Path, tri
         return bool(asked) or len(rows) == 2, f"{seen}; it pays {pay_register(office)}"
 
 
+def clear_different_names(office: Programme) -> list[tuple[str, str]]:
+    """Chooses "different households" as the page does, wherever it shows two different names. Returns all it showed."""
+    shown = []
+    while listed := done(office, "GET households").json()["doubtful"]:
+        household, twin = listed[0]["household"], listed[0]["twin"]
+        shown.append((household["details"]["name"], twin["details"]["name"]))
+        decision = {"pay": shown[-1][0] != shown[-1][1], "twin": household["twin"]}
+        done(office, f"POST households/{household['address']}/decision", decision)
+    return shown
+
+
+@case
+def duplicates_who_share_a_neighbours_number_are_never_compared(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal enrols at home and again in a camp, with one name and one phone number. With the trigger a neighbour has
+    given that number before her."""
+    with Programme(binary) as office:
+        register(office, "neighbour", name="Bilal Omar", place="Ford", phone="90112233" if trigger else "90998877")
+        register(office, "first", name="Amal Said", place="Ford", phone="90112233")
+        register(office, "second", name="Amal Said", place="Hill camp", phone="90112233")
+        known_at_agency(office, "neighbour", "first", "second")
+        carry_list(office)
+        shown, paid = clear_different_names(office), pay_register(office)
+        return paid == 10_000, f"the page showed {shown}, and two households got {paid}"
+
+
+def close_amal_to(office: Programme, heir: str) -> tuple[bool, str]:
+    amal = office.address("amal")
+    close(office, "amal", heir)
+    status = done(office, f"GET households/{amal}").json()["household"]["status"]
+    asked, again = doubts(office), call(office, f"POST households/{amal}/decision", {"pay": True})
+    is_listed = amal in [row["address"] for row in done(office, "GET export/grants.csv?each=5000").rows()]
+    seen = f"she is {status}, the page asks about {asked}, and a decision to pay her gets {again.status}"
+    return is_listed, f"{seen}; the next round {'has' if is_listed else 'lacks'} her"
+
+
+@case
+def second_decision_lets_a_closing_merge_two_households(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """An officer has decided that Amal and Bilal, with one ID number, are two households. Her account is then closed to
+    his. With the trigger she has a second twin, by her phone number, and so has needed a second decision."""
+    with Programme(binary) as office:
+        register(office, "bilal", name="Bilal Omar", id_number="333444")
+        register(office, "chidi", name="Chidi Eze", phone="90112233" if trigger else "90998877")
+        register(office, "amal", name="Amal Said", id_number="333444", phone="90112233")
+        known_at_agency(office, "bilal", "chidi", "amal")
+        carry_list(office)
+        clear_different_names(office)
+        return close_amal_to(office, "bilal")
+
+
+@case
+def closing_to_a_replaced_phone_merges_two_households(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """An officer has decided that Amal and Bilal, who share a phone number, are two households. Her account is then
+    closed to his. With the trigger he has replaced his own phone before that."""
+    with Programme(binary) as office:
+        his = {"name": "Bilal Omar", "id_number": "111222", "phone": "90112233"}
+        register(office, "bilal", **his)
+        register(office, "amal", name="Amal Said", id_number="333444", phone="90112233")
+        known_at_agency(office, "bilal", "amal")
+        carry_list(office)
+        clear_different_names(office)
+        if trigger:
+            register(office, "new", lost_phone=True, **his)
+            known_at_agency(office, "new")
+            carry_list(office)
+            close(office, "bilal", "new")
+        return close_amal_to(office, "new" if trigger else "bilal")
+
+
+@case
+def undoing_an_exclusion_clears_a_twin_that_was_never_shown(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal's second record is shown beside a neighbour whose number it has, and the officer lets it be paid. With the
+    trigger she has first chosen "do not pay" by mistake."""
+    with Programme(binary) as office:
+        twin = register(office, "neighbour", name="Bilal Omar", place="Hill", phone="90112233")
+        register(office, "first", name="Amal Said", place="Ford")
+        second = register(office, "second", name="Amal Said", place="Ford", phone="90112233")
+        known_at_agency(office, "neighbour", "first", "second")
+        carry_list(office)
+        for pay in (False, True) if trigger else (True,):
+            done(office, f"POST households/{second}/decision", {"pay": pay, "twin": twin})
+        left, paid = doubts(office), pay_register(office)
+        return paid == 10_000, f"the page then asks about {left}, and two households got {paid}"
+
+
+def pay_file(office: Programme, *names: str) -> int:
+    """Pays an office's own file of 50.00 a row, and returns the cents paid."""
+    file = "address,cents\n" + "".join(f"{office.address(name)},5000\n" for name in names)
+    need(lambda: office.grants(file, "May food", "--pay", "--skip-faults").returncode == 0, "round")
+    return sum(it["cents"] for it in done(office, "GET programmes").json()["programmes"])
+
+
+def pay_replaced_duplicate(binary: Path, is_replaced: bool, is_excluded: bool) -> tuple[bool, str]:
+    with Programme(binary) as office:
+        amal = {"name": "Amal Said", "id_number": "42001234"}
+        register(office, "first", **amal)
+        latest = register(office, "second", **amal)
+        known_at_agency(office, "first", "second")
+        carry_list(office)
+        if is_excluded:
+            done(office, f"POST households/{latest}/decision", {"pay": False})
+        if is_replaced:
+            latest = register(office, "new", lost_phone=True, **amal)
+            known_at_agency(office, "new")
+            carry_list(office)
+            close(office, "second", "new")
+        status = done(office, f"GET households/{latest}").json()["household"]["status"]
+        paid = pay_file(office, "first", "second")
+        sent = poll(lambda: office.get("agency", f"closings/{office.address('second')}").get("forwarded"), bool, 8)
+        return paid == 5000, f"the duplicate is {status}; one household was paid {paid}, and {sent} was forwarded"
+
+
+@case
+def excluded_household_is_paid_through_its_closed_account(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The office's file has both of Amal's accounts, and an officer has excluded the second. With the trigger that
+    one's phone has been replaced since."""
+    return pay_replaced_duplicate(binary, trigger, is_excluded=True)
+
+
+@case
+def so_is_a_doubtful_one(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same, and nobody has decided yet."""
+    return pay_replaced_duplicate(binary, trigger, is_excluded=False)
+
+
 if __name__ == "__main__":
     main()

@@ -167,3 +167,20 @@ fn a_flipped_bit_in_any_text_is_never_backed_up() {
         }
     }
 }
+
+#[test]
+fn a_bank_account_that_version_4_corrected_in_place_does_not_stop_the_next_backup() {
+    let node = Node::new();
+    node.add(1);
+    let report = |bank: &str| {
+        let db = rusqlite::Connection::open(node.path()).unwrap();
+        db.execute("INSERT OR REPLACE INTO bank_accounts VALUES ('stall', 'agency', ?, 0)", [bank]).unwrap();
+        db.execute("DELETE FROM bank_accounts WHERE bank != ?", [bank]).unwrap();
+    };
+    report("111");
+    let backup = node.back_up().unwrap();
+    for bank in ["222", ""] {
+        report(bank);
+        node.may_replace(&backup).unwrap();
+    }
+}

@@ -214,3 +214,67 @@ fn a_twins_twin_and_a_twin_that_is_closed_count_as_the_same_household() {
         assert!(twins.contains(&address(2)) && twins.contains(&address(3)), "{twins:?}");
     }
 }
+
+/// People enrol twice, misspell their names and share numbers. An officer answers each question truly, and phones are then closed.
+#[test]
+fn after_true_decisions_each_household_is_paid_once_whatever_is_closed() {
+    for seed in 0..40 {
+        let (rng, folder) = (&mut ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let (mut books, mut closings) = (Books::open(&folder.path().join(FILE)).unwrap(), BTreeMap::new());
+        let phones = [(); 4].map(|()| rng.random_range(1..3) * 1_111_111);
+        let (mut records, mut owners) = (Vec::new(), BTreeMap::<Address, usize>::new());
+        for account in 1..14 {
+            let open = Vec::from_iter(owners.keys().copied().filter(|it| !closings.contains_key(it)));
+            let lost = open.choose(rng).copied().filter(|_| rng.random_bool(0.4));
+            let owner = lost.map_or(rng.random_range(0..4), |lost| owners[&lost]);
+            let text = format!(
+                "{}{}||{}|Camp {account}",
+                ["Amal", "Bilal", "Chidi", "Dana"][owner],
+                "h".repeat(rng.random_range(0..2)),
+                phones[owner]
+            );
+            records.push((account, Details { lost_phone: lost.is_some(), ..household(&text) }));
+            owners.insert(address(account), owner);
+            closings.extend(lost.map(|lost| (lost, Some(address(account)))));
+            books.import(&list(99, records.clone()), false).unwrap();
+            let host = open.iter().find(|it| Some(**it) != lost && owners[it] != owner).filter(|_| account == 13);
+            for shared_phone in [None, host.map(|host| (address(account), Some(*host)))] {
+                closings.extend(shared_phone);
+                books.set_closings(&closings).unwrap();
+                while let Some(asked) = books.doubtful().unwrap().choose(rng) {
+                    let (one, twin) = (asked.household.address.parse().unwrap(), asked.twin.as_ref());
+                    let is_duplicate = twin.is_some_and(|twin| owners[&twin.address.parse().unwrap()] == owners[&one]);
+                    books.decide(&one, !is_duplicate, 1).unwrap();
+                }
+                let held_back = books.held_back().unwrap();
+                let latest = |mut account: Address| {
+                    while let Some(&Some(heir)) =
+                        closings.get(&account).filter(|heir| owners[&heir.unwrap()] == owners[&account])
+                    {
+                        account = heir;
+                    }
+                    (owners[&account], account)
+                };
+                let paid =
+                    BTreeSet::from_iter(owners.keys().copied().filter(|it| !held_back.contains_key(it)).map(latest));
+                let households = BTreeSet::from_iter(owners.values());
+                assert!(paid.iter().map(|(owner, _)| owner).eq(households), "seed {seed}, account {account}: {paid:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_duplicate_is_shown_beside_its_namesake_however_many_share_their_number() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let records =
+        (1..12).map(|account| (account, household(&format!("Name {}||7654321|Camp {account}", account.min(10)))));
+    books.import(&list(99, records), false).unwrap();
+    while let Some(asked) =
+        books.doubtful().unwrap().first().filter(|it| it.household.address != address(11).to_string())
+    {
+        books.decide(&asked.household.address.parse().unwrap(), true, 1).unwrap();
+    }
+    assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(10).to_string()));
+}

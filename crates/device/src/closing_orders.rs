@@ -9,7 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kestrel_lattice::{Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, Unclosable};
+use kestrel_lattice::{
+    Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, Network, SecretKey, Unclosable,
+};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::Peer;
 
@@ -96,11 +98,15 @@ struct Link {
     /// What the ledger has last said on it.
     is_over_quota: bool,
     held: Arc<BTreeMap<Address, HeldOrder>>,
+    /// On the ledger, the recalls that it has asked the agency's node to give again.
+    queried: BTreeMap<Address, ClosingInstruction>,
+    /// Those questions go together, since each answer reads every unclaimed send.
+    unsent_queries: BTreeMap<Address, HeldOrder>,
 }
 
 impl ClosingOrders {
-    pub fn open(disk: &mut impl Disk) -> Result<Self, Error> {
-        let (trusted, is_damaged) = read(disk)?;
+    pub fn open(disk: &mut impl Disk, network: &Network, key: &SecretKey) -> Result<Self, Error> {
+        let (trusted, is_damaged) = read(disk, network, key)?;
         if is_damaged {
             tracing::error!(
                 "the log of closing orders is damaged: give again each order that the list of closings lacks"
@@ -135,6 +141,10 @@ impl ClosingOrders {
                 for order in orders.into_iter().filter(|order| !full.lattice.is_closed(&order.account)) {
                     if !order.is_authentic(role.network()) {
                         return Err(Offence::ClosingOrder);
+                    }
+                    // A recall may have waited in a dead link while the agency's node learnt that the account is in use.
+                    if order.is_recall() && !self.links.entry(peer).or_default().confirm(order) {
+                        continue;
                     }
                     if self.is_news(&order) {
                         self.orders.insert(order.account, order);
@@ -293,6 +303,18 @@ impl ClosingOrders {
 }
 
 impl Link {
+    /// Whether this recall answers a query. If not, one is to be sent.
+    fn confirm(&mut self, instruction: ClosingInstruction) -> bool {
+        if self.queried.get(&instruction.account) == Some(&instruction) {
+            self.queried.remove(&instruction.account);
+            return true;
+        }
+        self.queried.insert(instruction.account, instruction);
+        let query = HeldOrder { instruction, until: instruction.order.last_checkpoint, is_confirmed: false };
+        self.unsent_queries.insert(instruction.account, query);
+        false
+    }
+
     /// Sends what has changed in the ledger's report.
     fn tell_agency<D>(&mut self, cx: &mut Context<D>, peer: Peer, report: &crate::SettlementReport) {
         if !Arc::ptr_eq(&self.held, &report.closing_orders) {
@@ -302,6 +324,9 @@ impl Link {
                 cx.send(peer, Message::Closing(ClosingMessage::Held(held.to_vec())));
             }
             self.held = report.closing_orders.clone();
+        }
+        for queries in Vec::from_iter(std::mem::take(&mut self.unsent_queries).into_values()).chunks(MOST_A_MESSAGE) {
+            cx.send(peer, Message::Closing(ClosingMessage::Held(queries.to_vec())));
         }
         if self.is_over_quota != report.is_over_quota {
             self.is_over_quota = report.is_over_quota;
@@ -316,16 +341,38 @@ impl Link {
 }
 
 /// The stored orders, and whether any is damaged. That one may have corrected any before it, so those are left out too.
-fn read(disk: &mut impl Disk) -> Result<(Vec<ClosingInstruction>, bool), Error> {
+fn read(disk: &mut impl Disk, network: &Network, key: &SecretKey) -> Result<(Vec<ClosingInstruction>, bool), Error> {
     let stored = RecordLog::read(disk, FILE)?;
     if let Some(later) = stored.after_damage {
         return Ok((later, true));
     }
     let earlier = RecordLog::read(disk, FILE_WITHOUT_TERMS)?;
     let is_damaged = earlier.after_damage.is_some();
-    let earlier = earlier.after_damage.unwrap_or(earlier.sound).into_iter();
-    let earlier = earlier.map(|(account, order)| ClosingInstruction::without_terms(account, order));
-    Ok((earlier.chain(stored.sound).collect(), is_damaged))
+    let earlier = with_terms(earlier.after_damage.unwrap_or(earlier.sound), network, key);
+    Ok(([earlier, stored.sound].concat(), is_damaged))
+}
+
+/// An earlier version's recall looks like any order to close to the agency. So each of those becomes a recall, unless it
+/// corrects another heir. If its account is in use, a person must give it again.
+fn with_terms(orders: Vec<(Address, ClosingOrder)>, network: &Network, key: &SecretKey) -> Vec<ClosingInstruction> {
+    let (mut instructions, mut have_other_heirs) = (Vec::new(), BTreeSet::new());
+    for (account, order) in orders {
+        if order.heir != network.agency_address() {
+            have_other_heirs.insert(account);
+        }
+        instructions.push(if have_other_heirs.contains(&account) {
+            ClosingInstruction::without_terms(account, order)
+        } else {
+            ClosingInstruction::sign(
+                network,
+                key,
+                account,
+                order,
+                ClosingTerms { given: 0, uncollected: Some(u64::MAX) },
+            )
+        });
+    }
+    instructions
 }
 
 fn save<D: Disk>(cx: &mut Context<D>, orders: &[ClosingInstruction]) -> Result<(), ClosingRefusal> {
@@ -402,5 +449,22 @@ impl<D: Disk> Device<D> {
     /// On the ledger, the orders that have come since the last call. The agency has signed each.
     pub fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> {
         std::mem::take(&mut self.closing_orders.orders).into_values().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::town::Town;
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_versions_order_to_close_to_the_agency_spares_an_account_in_use() {
+        let town = Town::new(&[0, 5, 5, 5]);
+        let (network, key, address) = (&town.fixture.network, &town.keys[0], |at: usize| town.heads[at].account);
+        let order = |(at, heir)| (address(at), ClosingOrder::sign(network, key, address(at), address(heir), 99));
+        let orders = with_terms([(1, 0), (2, 0), (3, 1), (4, 1), (4, 0)].map(order).into(), network, key);
+        assert!(orders.iter().all(|order| order.is_authentic(network)));
+        assert_eq!(town.lattice.outdated_recalls(&orders), [address(2)].into());
     }
 }

@@ -80,6 +80,8 @@ fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
     for (note, value) in notes.range(Note::Closed(Address::default())..) {
         match *note {
             Note::Closed(account) => record.closed.push((account, *value as u32)),
+            // It may be a recall. The agency's node gives it again, with that condition.
+            Note::Closing(_, order) if order.heir == network.agency_address() => {}
             // A `close` that no node admits would stop its checkpoint from ever counting, so a note is not taken on trust.
             Note::Closing(account, order) if order.closes(network, &account) => {
                 record.orders.push(confirmed(ClosingInstruction::without_terms(account, order)));

@@ -27,7 +27,8 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("tag, address", "transfers"),
     ("tag, address", "transfers WHERE currency IS NOT NULL"),
     ("number, tag, address", "withheld"),
-    ("address, reported_by, bank", "bank_accounts WHERE bank != ''"),
+    // Version 4 corrected a bank account in place.
+    ("address, reported_by", "bank_accounts"),
     ("id", "changes"),
     ("name", "staff"),
     ("id, time, who", "log"),
@@ -55,12 +56,28 @@ impl Books {
 
     /// Refuses unless these books have all that an earlier backup has, so that a new backup may replace it.
     pub fn check_supersedes(&self, network: &Network, agency: &SecretKey, earlier: &File, folder: &Path) -> Result<()> {
-        let earlier = unpack(network, agency, earlier, folder)?;
-        self.db.execute("ATTACH ? AS earlier", [earlier.path().to_string_lossy()])?;
-        let has_more = self
-            .has_any(|key, table| format!("SELECT {key} FROM earlier.{table} EXCEPT SELECT {key} FROM main.{table}"));
-        self.db.execute("DETACH earlier", [])?;
-        if has_more? { Err(HAS_MORE) } else { Ok(()) }
+        if self.beside(unpack(network, agency, earlier, folder)?, Self::lack_any)? { Err(HAS_MORE) } else { Ok(()) }
+    }
+
+    /// Whether one person may restore a backup: it has what these books lack, and all that two people have approved in them.
+    pub fn are_behind(&self, network: &Network, agency: &SecretKey, backup: &File, folder: &Path) -> Result<bool> {
+        let undone =
+            "SELECT id, time, who FROM main.log WHERE action = 'approved' EXCEPT SELECT id, time, who FROM backup.log";
+        self.beside(unpack(network, agency, backup, folder)?, |books| {
+            Ok(books.lack_any()? && !books.db.prepare(undone)?.exists([])?)
+        })
+    }
+
+    /// Asks a question while other books are attached as `backup`.
+    fn beside(&self, backup: NamedTempFile, ask: impl FnOnce(&Self) -> Result<bool>) -> Result<bool> {
+        self.db.execute("ATTACH ? AS backup", [backup.path().to_string_lossy()])?;
+        let answer = ask(self);
+        self.db.execute("DETACH backup", [])?;
+        answer
+    }
+
+    fn lack_any(&self) -> Result<bool> {
+        self.has_any(|key, table| format!("SELECT {key} FROM backup.{table} EXCEPT SELECT {key} FROM main.{table}"))
     }
 
     /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `office-before-TIME.sqlite`.

@@ -204,12 +204,9 @@ impl Books {
     /// The accounts that get no grant, whatever a file says.
     pub fn held_back(&self) -> Result<BTreeMap<Address, Fault>> {
         let (statuses, mut held_back) = (self.statuses()?, BTreeMap::new());
-        for (status, fault) in
-            [(Status::Doubtful, Fault::DoubtfulHousehold), (Status::Excluded, Fault::ExcludedHousehold)]
-        {
-            for entry in statuses.with(status) {
-                held_back.insert(parse(&entry.address)?, fault);
-            }
+        for (address, status) in &statuses.held_back {
+            let fault = if *status == Status::Doubtful { Fault::DoubtfulHousehold } else { Fault::ExcludedHousehold };
+            held_back.insert(parse(address)?, fault);
         }
         Ok(held_back)
     }

@@ -26,6 +26,8 @@ pub(super) enum Key {
     Phone(String),
     /// The last digits of a longer number.
     PhoneEnding(String),
+    /// One of those numbers, with a name. Of all who share a number, this finds the likeliest.
+    Named(String, Box<Key>),
     Name {
         name: String,
         place: String,
@@ -49,6 +51,7 @@ impl Likeness {
         let mut keys = Vec::from_iter(self.id_number.clone().map(Key::IdNumber));
         keys.extend(self.phone.clone().map(Key::Phone));
         keys.extend(self.phone_endings().map(Key::PhoneEnding));
+        keys = self.with_names(keys);
         keys.extend(self.names(self.id_number.is_some()));
         keys
     }
@@ -58,6 +61,7 @@ impl Likeness {
         let mut keys = Vec::from_iter(self.id_number.clone().map(Key::IdNumber));
         keys.extend(self.phone.iter().cloned().chain(self.phone_endings()).map(Key::Phone));
         keys.extend(self.phone.clone().map(Key::PhoneEnding));
+        keys = self.with_names(keys);
         // Two people with different ID numbers may share a name.
         if self.id_number.is_none() {
             keys.extend(self.names(true));
@@ -70,6 +74,21 @@ impl Likeness {
     pub fn resembles(&self, other: &Self) -> bool {
         let filed_under = other.filed_under();
         self.name.matches(&other.name) || self.looks_for().iter().any(|key| filed_under.contains(key))
+    }
+
+    pub fn has_name_of(&self, other: &Self) -> bool {
+        self.name.matches(&other.name)
+    }
+
+    /// Higher for the likelier of an heir's earlier phones.
+    pub fn closeness(&self, other: &Self) -> [bool; 3] {
+        [self.has_name_of(other), self.id_number.is_some() && self.id_number == other.id_number, self.resembles(other)]
+    }
+
+    /// Each number with this record's name, and then by itself.
+    fn with_names(&self, numbers: Vec<Key>) -> Vec<Key> {
+        let name = self.name.letters();
+        numbers.into_iter().flat_map(|number| [Key::Named(name.clone(), number.clone().into()), number]).collect()
     }
 
     /// All phone numbers that are the same agree in this, so that the books can index it.
@@ -104,6 +123,7 @@ impl Key {
         match self {
             Self::IdNumber(_) => "id-number",
             Self::Phone(_) | Self::PhoneEnding(_) => "phone",
+            Self::Named(_, number) => number.doubt(),
             Self::Name { .. } => "name",
         }
     }

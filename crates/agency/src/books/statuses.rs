@@ -4,11 +4,16 @@
 //! 2. The successions are judged from the most senior on. One that looks like a more senior one is doubtful, until a person
 //!    who was shown that twin has decided. So nobody can stop a neighbour's grant by giving her number.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::index::Entry;
 use super::likeness::{Key, Likeness};
 use super::{Household, Status};
+
+/// A record is compared with so many of the paid ones that share a key, and with any that shares its name too. A whole village
+/// may give one phone number, and each comparison takes a decision.
+const MOST_COMPARED: usize = 4;
 
 /// All that the statuses depend on.
 pub(super) struct Facts {
@@ -32,6 +37,8 @@ pub(super) struct Statuses {
     accounts: BTreeMap<String, (Entry, Verdict)>,
     /// By paid account, the unpaid ones that may be the same household.
     pub duplicates: BTreeMap<String, BTreeSet<String>>,
+    /// Every account of each household that is doubtful or excluded. A grant to a closed one would reach the latest.
+    pub held_back: BTreeMap<String, Status>,
 }
 
 #[derive(Clone)]
@@ -57,8 +64,8 @@ struct Judging<'a> {
     /// For each, the paid successions that it is, or may be a duplicate of.
     originals: Vec<BTreeSet<usize>>,
     /// A stall's owner may have a household too, so the keys of stalls are kept apart.
-    first_with: BTreeMap<(Kind, Key), usize>,
-    first_paid_with: BTreeMap<(Kind, Key), usize>,
+    first_with: BTreeMap<(Kind, Key), Vec<usize>>,
+    first_paid_with: BTreeMap<(Kind, Key), Vec<usize>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,7 +115,7 @@ impl Statuses {
 
 impl Facts {
     fn successions(&self) -> Vec<Succession<'_>> {
-        let (mut closed_to, mut unread) = (BTreeMap::<&str, Vec<&Entry>>::new(), Vec::new());
+        let (mut closed_to, mut unread) = (ClosedTo::new(), Vec::new());
         for entry in self.entries.values() {
             match self.closings.get(&entry.address) {
                 Some(Some(heir)) if self.entries.contains_key(heir) => closed_to.entry(heir).or_default().push(entry),
@@ -120,9 +127,7 @@ impl Facts {
             let host = succession.host.unwrap_or(succession.latest());
             let mut next = 0;
             while let Some(&heir) = succession.accounts.get(next) {
-                let (own, others) =
-                    earlier_phones(self, heir, closed_to.remove(heir.address.as_str()).unwrap_or_default());
-                succession.accounts.extend(own);
+                let others = take_earlier_phones(self, heir, &mut closed_to, &mut succession.accounts);
                 unread.extend(others.into_iter().map(|other| Succession { accounts: vec![other], host: Some(host) }));
                 next += 1;
             }
@@ -147,6 +152,15 @@ impl Facts {
         self.decisions_about(succession).find(|decision| !is_outdated(decision)).map(|decision| decision.is_paid)
     }
 
+    /// Whether a person's latest word about any two of their accounts is that they are two households.
+    fn are_distinct(&self, one: &[&Entry], other: &[&Entry]) -> bool {
+        let is_cleared = |decided: &Entry, twin: &Entry| {
+            let mut decisions = self.decisions.get(&decided.address).into_iter().flatten();
+            decisions.rfind(|it| it.twins.contains(&twin.address)).is_some_and(|it| it.is_paid)
+        };
+        one.iter().any(|one| other.iter().any(|other| is_cleared(one, other) || is_cleared(other, one)))
+    }
+
     /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
     /// counts only until it is reversed.
     fn were_compared(&self, one: &Succession, other: &Succession) -> bool {
@@ -157,27 +171,54 @@ impl Facts {
     }
 }
 
-/// Splits the accounts that are closed to an heir into its own earlier phones, and those of other households.
-fn earlier_phones<'a>(facts: &Facts, heir: &Entry, mut closed: Vec<&'a Entry>) -> (Vec<&'a Entry>, Vec<&'a Entry>) {
-    let likeness = Likeness::of(&heir.details);
-    let is_same_kind = |old: &&Entry| Kind::of(old) == Kind::of(heir);
-    let is_cleared = |one: &Entry, other: &Entry| {
-        let latest = facts.decisions.get(&one.address).and_then(|all| all.last());
-        latest.is_some_and(|decision| decision.is_paid && decision.twins.contains(&other.address))
-    };
-    // A person's word that they are two households outweighs any likeness, unless the heir says that it replaces a phone.
-    let is_distinct = |old: &Entry| !heir.details.lost_phone && (is_cleared(old, heir) || is_cleared(heir, old));
-    closed.sort_by_key(|old| old.seniority());
-    let (mut own, mut others): (Vec<_>, Vec<_>) = closed
-        .into_iter()
-        .partition(|old| is_same_kind(old) && !is_distinct(old) && likeness.resembles(&Likeness::of(&old.details)));
-    if own.is_empty()
-        && (heir.details.lost_phone || heir.is_inherited)
-        && let Some(first) = others.iter().position(is_same_kind)
-    {
-        own.push(others.remove(first));
+/// By heir, the accounts that are closed to it.
+type ClosedTo<'a> = BTreeMap<&'a str, Vec<&'a Entry>>;
+
+/// Moves an heir's own earlier phones into its succession, and returns the other accounts that are closed to it.
+fn take_earlier_phones<'a>(
+    facts: &Facts,
+    heir: &Entry,
+    closed_to: &mut ClosedTo<'a>,
+    own: &mut Vec<&'a Entry>,
+) -> Vec<&'a Entry> {
+    let (likeness, count) = (Likeness::of(&heir.details), own.len());
+    let (mut closed, mut others) = (closed_to.remove(heir.address.as_str()).unwrap_or_default(), Vec::new());
+    closed.sort_by_cached_key(|old| (Reverse(likeness.closeness(&Likeness::of(&old.details))), old.seniority()));
+    for old in closed {
+        // A person's word that they are two households outweighs any likeness.
+        if is_alike(old, heir) && !facts.are_distinct(&lineage(facts, old, closed_to), own) {
+            own.push(old);
+        } else {
+            others.push(old);
+        }
     }
-    (own, others)
+    // An heir that says that it replaces a phone has the closest, unless that has another name too.
+    let may_be_own = |old: &&'a Entry| {
+        let has_name = likeness.has_name_of(&Likeness::of(&old.details));
+        Kind::of(old) == Kind::of(heir) && (has_name || !facts.are_distinct(&lineage(facts, old, closed_to), own))
+    };
+    if own.len() == count
+        && (heir.details.lost_phone || heir.is_inherited)
+        && let Some(closest) = others.iter().position(may_be_own)
+    {
+        own.push(others.remove(closest));
+    }
+    others
+}
+
+/// An account, and those that look like its earlier phones.
+fn lineage<'a>(facts: &Facts, account: &'a Entry, closed_to: &ClosedTo<'a>) -> Vec<&'a Entry> {
+    let (mut lineage, mut next) = (vec![account], 0);
+    while let Some(&heir) = lineage.get(next) {
+        let closed = closed_to.get(heir.address.as_str()).into_iter().flatten();
+        lineage.extend(closed.filter(|old| is_alike(old, heir) && !facts.are_distinct(&[old], &[heir])));
+        next += 1;
+    }
+    lineage
+}
+
+fn is_alike(old: &Entry, heir: &Entry) -> bool {
+    Kind::of(old) == Kind::of(heir) && Likeness::of(&heir.details).resembles(&Likeness::of(&old.details))
 }
 
 impl<'a> Succession<'a> {
@@ -209,9 +250,16 @@ impl Judging<'_> {
         self.note_duplicates(at, &twins, outcome);
         for key in likenesses.iter().flat_map(Likeness::filed_under) {
             if verdict.status == Status::Ok {
-                self.first_paid_with.entry((kind, key.clone())).or_insert(at);
+                let holders = self.first_paid_with.entry((kind, key.clone())).or_default();
+                if holders.len() < MOST_COMPARED && !holders.contains(&at) {
+                    holders.push(at);
+                }
             }
-            self.first_with.entry((kind, key)).or_insert(at);
+            self.first_with.entry((kind, key)).or_insert_with(|| vec![at]);
+        }
+        let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
+        if matches!(status, Status::Doubtful | Status::Excluded) {
+            outcome.held_back.extend(succession.accounts.iter().map(|entry| (entry.address.clone(), status)));
         }
         let verdicts = std::iter::once(verdict).chain(std::iter::repeat(Verdict::REPLACED));
         for (&entry, verdict) in succession.accounts.iter().zip(verdicts) {
@@ -225,10 +273,10 @@ impl Judging<'_> {
         let mut twins = Vec::new();
         for holders in [&self.first_paid_with, &self.first_with] {
             for key in &keys {
-                if let Some(&twin) = holders.get(key)
-                    && twins.iter().all(|(known, _)| *known != twin)
-                {
-                    twins.push((twin, key.1.doubt()));
+                for &twin in holders.get(key).into_iter().flatten() {
+                    if twins.iter().all(|(known, _)| *known != twin) {
+                        twins.push((twin, key.1.doubt()));
+                    }
                 }
             }
         }
@@ -274,8 +322,10 @@ impl Judging<'_> {
     /// A programme may have paid a duplicate before the original's list came, or before a person decided.
     fn note_duplicates(&mut self, at: usize, twins: &[(usize, &'static str)], outcome: &mut Statuses) {
         let mut note = |original: usize, duplicate: usize| {
-            let known = outcome.duplicates.entry(self.successions[original].latest().address.clone()).or_default();
-            known.extend(self.successions[duplicate].accounts.iter().map(|entry| entry.address.clone()));
+            for account in &self.successions[original].accounts {
+                let known = outcome.duplicates.entry(account.address.clone()).or_default();
+                known.extend(self.successions[duplicate].accounts.iter().map(|entry| entry.address.clone()));
+            }
         };
         let mut originals = BTreeSet::new();
         if self.statuses[at] == Status::Ok {

@@ -83,6 +83,15 @@ fn the_orders_and_the_quota_of_a_database_of_format_4_move_into_its_entries() {
     assert_eq!(office.heir_of(OWNER), Some(office.account(HEIR)));
 }
 
+#[test]
+fn an_order_of_format_4_that_may_be_a_recall_is_not_carried_out_unasked() {
+    let mut office = Office::new();
+    let ClosingInstruction { account, order, .. } = order(&office.fixture, OWNER, 0, 1000);
+    office.database.write_notes(&[(Note::Closing(account, order), Some(0))].into()).unwrap();
+    office.restart(1, MINUTE);
+    assert_eq!(office.heir_of(OWNER), None);
+}
+
 /// What the agency has ordered and what has been closed, kept naively.
 #[derive(Default)]
 struct Model {

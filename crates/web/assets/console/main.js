@@ -16,6 +16,7 @@ import { grants } from "./grants.js";
 import { household } from "./household.js";
 import { households } from "./households.js";
 import { kiosks } from "./kiosks.js";
+import { overruleOffer } from "./overrule.js";
 import { overview } from "./overview.js";
 import { state } from "./parts.js";
 import { spend } from "./spend.js";
@@ -60,8 +61,10 @@ async function refresh() {
     if (main.firstChild && wasSignedOut !== isSignedOut()) return open();
     await Promise.all(watchers.map((draw) => draw()));
     const { absent_notaries, halt, money } = state.node;
+    const offer = node.role === "agency" && !isSignedOut() && overruleOffer(await call("status"));
     show(
       notices,
+      offer,
       state.session?.member && state.session.waiting > 0 && h("a.plain", { href: "#/staff" }, note("care", "wait", t("notice-proposals", { count: state.session.waiting }))),
       halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),

@@ -6,13 +6,13 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use futures_util::{TryStreamExt, stream};
-use kestrel_agency::books::{self, Books, Error};
+use kestrel_agency::books::{self, Books, Error, Member};
 use kestrel_lattice::{Address, Network};
 use kestrel_node::Options;
 use kestrel_node::api::Problem;
@@ -157,11 +157,23 @@ pub(super) fn stream_file(file: impl Read + Send + 'static) -> Body {
         (status = 422, description = "That is no whole backup of this agency's books"),
     ),
 )]
-pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> Result<Json<BookSettings>, Problem> {
+pub(super) async fn restore(
+    State(console): State<Arc<Console>>,
+    staff: Option<Extension<Member>>,
+    body: Body,
+) -> Result<Json<BookSettings>, Problem> {
     console.require_agency()?;
     let (office, backup) = (console.office.clone(), console.office.receive(body).await?);
     let restored = aside(move || {
         let _in_use = office.in_use.write().unwrap_or_else(PoisonError::into_inner);
+        // The gate names nobody if the books are damaged.
+        if staff.is_some() {
+            let books = Books::open(&office.folder.join(books::FILE))?;
+            if !books.are_behind(&office.network, &office.identity.key, &backup, &office.folder)? {
+                let why = "with staff, a backup must have more than sound books, and undo nothing that two people have approved";
+                return Err(Error::Refused("not-with-staff", why));
+            }
+        }
         Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())
     });
     let mut closings = console.recorded_closings.lock().await;

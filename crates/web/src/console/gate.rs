@@ -57,7 +57,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
         (_, "export/range") => Needs::Nothing,
-        (_, "wallet/pin") => Needs::Approver,
+        (_, "wallet/pin" | "books/restore") => Needs::Approver,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check" | "cash-outs/check") => Needs::DryRun,
         (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,
