@@ -119,7 +119,7 @@ fn a_household_that_loses_two_phones_is_paid_on_the_third() {
     }
     office.import(false);
     office.books.set_closings(&[(address(1), Some(address(2)))].into()).unwrap();
-    assert_eq!(Vec::from_iter(office.books.twins().unwrap()), [(address(2), vec![address(3)])]);
+    assert_eq!(Vec::from_iter(office.books.twins().unwrap()), [1, 2].map(|it| (address(it), vec![address(3)])));
     office.books.set_closings(&[(address(1), Some(address(2))), (address(2), Some(address(3)))].into()).unwrap();
     assert_eq!([1, 2, 3].map(|account| office.status(account)), [Status::Replaced, Status::Replaced, Status::Ok]);
 }

@@ -218,7 +218,7 @@ fn a_twins_twin_and_a_twin_that_is_closed_count_as_the_same_household() {
 /// People enrol twice, misspell their names and share numbers. An officer answers each question truly, and phones are then closed.
 #[test]
 fn after_true_decisions_each_household_is_paid_once_whatever_is_closed() {
-    for seed in 0..40 {
+    for seed in 0..60 {
         let (rng, folder) = (&mut ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
         let (mut books, mut closings) = (Books::open(&folder.path().join(FILE)).unwrap(), BTreeMap::new());
         let phones = [(); 4].map(|()| rng.random_range(1..3) * 1_111_111);

@@ -161,6 +161,13 @@ impl Facts {
         one.iter().any(|one| other.iter().any(|other| is_cleared(one, other) || is_cleared(other, one)))
     }
 
+    /// Whether any of these accounts was last excluded beside a twin that is none of `own`.
+    fn is_duplicate_of_another(&self, accounts: &[&Entry], own: &[&Entry]) -> bool {
+        let latest = accounts.iter().filter_map(|entry| self.decisions.get(&entry.address)?.last());
+        let mut originals = latest.filter(|decision| !decision.is_paid).filter_map(|decision| decision.twins.first());
+        originals.any(|original| own.iter().all(|entry| entry.address != *original))
+    }
+
     /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
     /// counts only until it is reversed.
     fn were_compared(&self, one: &Succession, other: &Succession) -> bool {
@@ -184,10 +191,16 @@ fn take_earlier_phones<'a>(
     let (likeness, count) = (Likeness::of(&heir.details), own.len());
     let (mut closed, mut others) = (closed_to.remove(heir.address.as_str()).unwrap_or_default(), Vec::new());
     closed.sort_by_cached_key(|old| (Reverse(likeness.closeness(&Likeness::of(&old.details))), old.seniority()));
+    let mut family = Vec::from_iter(own.iter().flat_map(|account| lineage(facts, account, closed_to)));
     for old in closed {
-        // A person's word that they are two households outweighs any likeness.
-        if is_alike(old, heir) && !facts.are_distinct(&lineage(facts, old, closed_to), own) {
+        // A person's word that they are two households outweighs any likeness, and one about a third outweighs a phone number.
+        let lineage = lineage(facts, old, closed_to);
+        let [has_name, has_id_number, _] = likeness.closeness(&Likeness::of(&old.details));
+        let has_third =
+            facts.is_duplicate_of_another(&lineage, &family) || facts.is_duplicate_of_another(&family, &lineage);
+        if is_alike(old, heir) && (has_name || has_id_number || !has_third) && !facts.are_distinct(&lineage, &family) {
             own.push(old);
+            family.extend(lineage);
         } else {
             others.push(old);
         }
