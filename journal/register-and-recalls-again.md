@@ -11,6 +11,7 @@
 | With staff, an old disk could not get its books back. | Only damaged books could be restored. | An approver may restore a backup that has more. | `old_disk_with_staff_takes_no_backup_back` |
 | With staff, nothing could end the guard's wait. | The command has no session, and the console had no button. | It has one. | `with staff, the console ends the agency's wait`, in a browser |
 | After the upgrade, the daily backup failed. | Version 4 had corrected a bank account in place. | Only who has reported one is compared. | `a_bank_account_that_version_4_corrected_in_place…` |
+| A loss that was made a debt again, and repaid, still counted against the stall's limit. | Her history had stopped following it. | A new write-off reopens it. | `reinstated_loss_counts_after_it_is_repaid`, in `upgrade.py` |
 
 `after_true_decisions_each_household_is_paid_once_whatever_is_closed` checks the register's rule on random enrolments, true answers and closings.
 

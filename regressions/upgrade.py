@@ -226,6 +226,37 @@ def first_upgrade_step_cannot_be_followed(binary, trigger):
         return balances == [GRANT - 3007, GRANT + 6000], f"the payer and the stall have {balances}"
 
 
+def reinstate_loss(binary, has_looked, is_light):
+    with stopped_old_mesh(binary) as mesh:
+        stall, agency = mesh["s A"]
+        if not is_light:
+            stall.flags.remove("--light")
+        start(mesh, "L A G t s" if has_looked else "L A G t")
+        losses = need(lambda: agency.call("write-off"), "write-off")["losses"]
+        if has_looked:
+            time.sleep(10)
+            need(lambda: stall.money().get("lost") == 3000, "loss")
+        (send,) = (it["send"] for it in losses if it["payee"] == stall.address)
+        need(lambda: not mesh.run("write-off", "--still-owed", send, "--data", agency.data).returncode, "decision")
+        if not has_looked:
+            stall.start()
+        need(lambda: stall.money().get("final") == GRANT + 6000, "repayment")
+        lost = poll(lambda: stall.money().get("lost"), lambda cents: cents == 0, 60)
+        return lost == 0, f"the stall is repaid in full, and has {stall.money()}"
+
+
+@case
+def reinstated_loss_counts_after_it_is_repaid(binary, trigger):
+    """The agency says that a light stall's loss is still owed. With the trigger she has seen it written off."""
+    return reinstate_loss(binary, trigger, is_light=True)
+
+
+@case
+def so_does_a_full_stalls(binary, trigger):
+    """The same on a full node."""
+    return reinstate_loss(binary, trigger, is_light=False)
+
+
 @case
 def upgrade_forgets_a_waiting_order_or_the_quota(binary, trigger):
     """The changelog's steps are followed on a network of a973a480, where a corrected order waits for the quota.

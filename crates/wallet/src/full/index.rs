@@ -19,15 +19,17 @@ pub(super) struct Index {
     scanned: Option<u32>,
     /// The owner's highest sequence number among them.
     height: u32,
-    /// [`Lattice::verdict_resets`]. After a new ledger key, even a final payment may have changed.
+    /// [`Lattice::verdict_resets`] and the write-offs so far. After either, even a final payment may have changed.
     resets: u32,
 }
 
 impl Index {
     /// Looks at up to `most` more blocks.
     pub fn scan(&mut self, lattice: &Lattice<impl BlockStore>, owner: Acct, most: u32) -> Listing {
-        let mut listing = Listing { is_reset: self.resets != lattice.verdict_resets(), ..Listing::default() };
-        self.resets = lattice.verdict_resets();
+        // An amended write-off makes a settled loss a debt again.
+        let resets = lattice.verdict_resets().wrapping_add(lattice.write_offs_set());
+        let mut listing = Listing { is_reset: self.resets != resets, ..Listing::default() };
+        self.resets = resets;
         let from = *self.scanned.get_or_insert(lattice.len());
         let blocks = self.backlog.next_slice(lattice, owner, from, most).unwrap_or_else(|| {
             let end = lattice.len().min(from.saturating_add(most));
