@@ -4,8 +4,9 @@ Independent tests of the pages and of the fixes found these. None had a test.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A repayment that her wallet withheld ended her loss, and freed her limit. It also completed a sale in parts: the till said "Hand it over". | `repaid` counts what has moved, claimed or not. A repayment has no advice, so the till took that of the other parts. | The history knows `repaid_withheld`, which still counts as lost. The till waits until a repayment is final. | `a_repayment_that_the_stall_withholds…`, `withheld_repayment_completes_a_sale` |
+| A repayment that her wallet withheld ended her loss, and freed her limit. It also completed a sale in parts: the till said "Hand it over". | `repaid` counts what has moved, claimed or not. A repayment has no advice, so the till took that of the other parts. | The history knows `repaid_withheld`, which still counts as lost. The till waits until a repayment is final. | `a_repayment_that_the_stall_withholds…`, `withheld_repayment_completes_a_sale`, and four cases of `repaid_sales.py` in which a cheat does it on purpose |
 | She had all 20.00 of a sale, and the till stayed at 17.00. | A rejected part counted as nothing, and its top-up as only what it had lacked. | What was recovered counts, and the sale waits until that is final. A payment that was refused still adds nothing. | `recovered_part_leaves_a_sale…` |
+| A sale stayed refused though its last part had been repaid. | Any sale whose last payment was rejected counted as refused for good. | Only a rejected payment of the whole amount does. A repayment counts only while its part is shown as rejected. | `repaid_last_part_leaves…` |
 | After an upgrade her `lost` was 70.00 where she lacked 50.00. | The discharge was on another loser than the retried one. She set spare money against a loser that the blocks already showed as owed, so the discharged one counted too. An owner's answers could do the same. | Spare money covers only what the blocks do not show as owed. | `a_stall_counts_a_loss_once…` |
 | A restored phone announced a loss that was repaid long ago. | Only the browser's storage knew what had been announced. | A payment that is made good is announced only if the device has seen it flip since it started. | `short-payments.test.js` |
 

@@ -556,11 +556,14 @@ fn two_sales_at_one_price_stay_a_loss_until_the_payer_s_wallet_repays_unasked() 
         let lost = sell_on_both_branches(&mut mesh, second);
         assert_eq!(owing(&mut mesh, STALL, &lost).owed, unpaid, "{kinds} {second}");
         assert_eq!(mesh[STALL].owner().unwrap().history().money().at_risk, unpaid);
+        let is_flagged = |mesh: &mut Mesh| rows(mesh, STALL).iter().any(|row| row.state.payer_flag.is_some());
+        assert_eq!(is_flagged(&mut mesh), unpaid > 0, "{kinds} {second}");
 
         mesh.join(PAYER, STALL);
         mesh.wait(60);
         assert_eq!(settled(&mesh)[1], BALANCE + PRICE + unpaid, "{kinds} {second}");
         assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE }, "{kinds} {second}");
+        assert!(!is_flagged(&mut mesh), "{kinds} {second}");
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Page<'a> {
     owner: &'a Owner,
     view: Box<dyn View + 'a>,
     limit: Limit,
+    /// See [`Facts::lacks_a_sale`].
+    lacks_a_sale: bool,
 }
 
 /// The account as a whole.
@@ -90,8 +92,8 @@ pub struct Row {
 
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
-    pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit) -> Self {
-        Self { owner, view, limit }
+    pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, lacks_a_sale: bool) -> Self {
+        Self { owner, view, limit, lacks_a_sale }
     }
 
     /// The order of the payments, and what has changed.
@@ -169,7 +171,7 @@ impl<'a> Page<'a> {
         // Nor does it follow every debt, which can end with no payment to her.
         let owing =
             if state.owing.owed > 0 { self.owner.owing(&*self.view, &self.view.id_of(number)) } else { state.owing };
-        State { claimed, owing, payer_flag: self.view.payer_flag(&payment.payer), ..state }
+        State { claimed, owing, payer_flag: self.owner.payer_flag(&*self.view, &payment.payer), ..state }
     }
 
     /// A payment in the history.
@@ -220,6 +222,7 @@ impl<'a> Page<'a> {
             equivocation: self.view.is_disputed(),
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),
+            lacks_a_sale: self.lacks_a_sale,
             limit: self.limit.cents,
         };
         (trace, facts.advise(state, trace.funds.origin, trace.check))

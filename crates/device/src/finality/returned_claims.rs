@@ -68,6 +68,23 @@ impl<D: Disk> Device<D> {
         self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
     }
 
+    /// Whether she waits for a send of which only her receive is held, so that not even its amount is known.
+    pub(crate) fn awaits_unknown_income(&self) -> bool {
+        if !self.awaits_income() {
+            return false;
+        }
+        if let Some(wallet) = self.role.wallet() {
+            let mut waiting = wallet.open_entries().filter(|(_, it)| it.judgement.verdict == Verdict::Waiting);
+            return waiting.any(|(_, it)| it.claim.is_some() && it.terms.is_none());
+        }
+        let lattice = self.lattice();
+        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return false };
+        lattice.unsettled_receives(owner).chain(lattice.unanchored(owner).iter().copied()).any(|at| {
+            lattice.status(at).verdict == Verdict::Waiting
+                && lattice.block(at).source_id().is_some_and(|send| lattice.find(&send).is_none())
+        })
+    }
+
     /// Whether an old disk is within the time that it gets to fetch its proofs again.
     pub(super) fn is_recovering_proofs(&self) -> bool {
         let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };

@@ -131,7 +131,11 @@ impl<D: Disk> Device<D> {
         let (owner, opening) = (self.owner()?, self.requests.open.get(request)?);
         let (entry, payment) = (owner.history().entries().get(&number)?, view.listed(number)?);
         // Any other repayment is for goods that she has handed over already.
-        let repays_a_part = payment.repays.is_some_and(|repays| self.notes.answered(&repays.send) == Some(request));
+        let is_rejected_part = |send: BlockId| {
+            let part = view.number_of(&send).and_then(|number| owner.history().entries().get(&number));
+            self.notes.answered(&send) == Some(request) && part.is_some_and(|it| it.state.stage() == Stage::Rejected)
+        };
+        let repays_a_part = payment.repays.is_some_and(|repays| is_rejected_part(repays.send));
         if entry.direction != Direction::In || payment.repays.is_some() && !repays_a_part {
             return None;
         }

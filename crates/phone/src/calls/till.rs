@@ -110,10 +110,10 @@ impl Till {
         paid >= self.asked.unwrap_or(1)
     }
 
-    /// Adds a payment to what is paid. A rejected one that would have completed the sale is refused, and adds nothing.
+    /// Adds a payment to what is paid. A rejected one for the whole sale is refused, and adds nothing.
     fn add(self, paid: u64, cents: u64, recovered: Option<u64>) -> u64 {
         match recovered {
-            Some(_) if self.is_reached_by(paid.saturating_add(cents)) => paid,
+            Some(_) if self.is_reached_by(cents) => paid,
             _ => paid.saturating_add(recovered.unwrap_or(cents)),
         }
     }
@@ -126,10 +126,8 @@ impl Till {
             // The history lacks a payment of this sale, so the sum is not known.
             return;
         }
-        let offered = counted.clone().map(|income| income.cents).fold(0, u64::saturating_add);
-        // A sale that was refused does not come back when its payment is repaid.
-        let is_refused =
-            self.is_reached_by(offered) && counted.clone().next_back().is_some_and(|last| last.recovered.is_some());
+        // A sale that was refused as a whole does not come back when its payment is repaid.
+        let is_refused = counted.clone().any(|income| income.recovered.is_some() && self.is_reached_by(income.cents));
         let is_meant =
             |income: &Income| if income.repays_a_part { !is_refused } else { income.names == Some(self.name) };
         let mut paid = counted.fold(0, |paid, income| self.add(paid, income.cents, income.recovered));
@@ -164,7 +162,8 @@ impl Till {
             return if is_last_rejected && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
         }
         let is_given = |advice: &Advice| payments.iter().any(|payment| advice_on_part(payment) == Some(*advice));
-        let worst = [Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given)?;
+        // If every part was rejected and made good, none has any advice, and the owner decides.
+        let worst = [Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given).unwrap_or(Advice::Risky);
         let is_other_amount = self.asked.is_some_and(|asked| asked != paid);
         Some(if is_other_amount && worst == Advice::Accept { Advice::Risky } else { worst })
     }

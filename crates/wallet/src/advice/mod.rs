@@ -46,6 +46,8 @@ pub struct Facts {
     pub is_counted: bool,
     /// See [`crate::history::Money::at_risk`]. It includes this payment.
     pub at_risk: u64,
+    /// A receive has come back to an old disk without its send, so `at_risk` lacks a sale of unknown size.
+    pub lacks_a_sale: bool,
     /// How much of that she will bear.
     pub limit: u64,
 }
@@ -85,7 +87,7 @@ impl Facts {
         if self.expects_finality {
             return Advice::Wait;
         }
-        if origin == Origin::Untraced {
+        if origin == Origin::Untraced || self.lacks_a_sale {
             return Advice::Risky;
         }
         if self.is_counted && self.has_met_peer { Advice::Accept } else { Advice::Wait }

@@ -82,7 +82,7 @@ pub(crate) fn observe(
     let owing = if is_rejected { owner.owing(view, &view.id_of(number)) } else { Owing::default() };
     let repaid_withheld =
         if owing.repaid > 0 { withheld.of(owner, view, &view.id_of(number)).min(owing.repaid) } else { 0 };
-    let payer_flag = view.payer_flag(&payment.payer);
+    let payer_flag = owner.payer_flag(view, &payment.payer);
     let (status, is_confirmed) = (BlockStatus { verdict, is_final }, confirmed.is_some());
     let state = State { status, is_confirmed, moved, owing, repaid_withheld, saved, claimed, payer_flag };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::{Liability, LiabilityKind, Owing};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Purpose};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose};
+use kestrel_proof::Flag;
 
 use super::Owner;
 use crate::{Liabilities, LogEntry, Order, Refusal, View};
@@ -95,6 +96,13 @@ impl Owner {
         let unpaid = self.debts.unpaid_sales.get(send).copied().unwrap_or(0);
         let more = unpaid.saturating_sub(owed).min(repaid);
         Owing { owed: owed + more, due: due + more, repaid: repaid - more }
+    }
+
+    /// Why a payer's provisional money is risky. One who has left a sale of hers unpaid is in arrears to her, whatever the blocks say.
+    pub(crate) fn payer_flag(&self, view: &dyn View, payer: &Address) -> Option<Flag> {
+        let first_unpaid = self.debts.unpaid_sales.range(BlockId { account: *payer, ..BlockId::FIRST }..).next();
+        let owes_her = first_unpaid.is_some_and(|(send, _)| send.account == *payer);
+        view.payer_flag(payer).max(if owes_her { Some(Flag::Arrears) } else { None })
     }
 
     /// The cents of her balance that no order may spend, as of the last review.

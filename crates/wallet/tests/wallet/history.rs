@@ -18,6 +18,7 @@ const CONTEXT: Facts = Facts {
     may_have_claimed: false,
     equivocation: false,
     at_risk: 0,
+    lacks_a_sale: false,
     limit: 100,
 };
 
