@@ -90,8 +90,13 @@ struct Source {
 
 #[derive(Default)]
 struct Link {
-    /// If it has subscribed: how far it has been sent, and in which form.
-    subscription: Option<(u64, Form)>,
+    /// The form that it wants, while it is subscribed.
+    form: Option<Form>,
+    /// The last checkpoint that it has been pushed, and the last that went as a bundle.
+    sent: u64,
+    bundled_to: u64,
+    /// Whether this node has ever subscribed to it.
+    was_source: bool,
     /// Its count when it was last found too far behind for a push, unless one has brought it level since.
     left_at: Option<u64>,
     /// When subscribing to it last came to nothing. Anybody can claim to be ahead.
@@ -101,6 +106,19 @@ struct Link {
     is_waiting: bool,
     /// While the ends are far enough apart for steps: the least number of checkpoints between them, and when they reached that.
     closest: Option<(u64, Duration)>,
+}
+
+impl Link {
+    /// A link loses nothing, and only a bundle can fail for what its reader lacks. So no delta is sent twice. The copies would
+    /// queue ahead of all news, and their silence would make the subscriber ask for more.
+    fn subscribe(&mut self, wanted: Option<(u64, Form)>) {
+        if let Some((after, form)) = wanted {
+            let may_have_failed = after < self.bundled_to && form == Form::Full && self.form != Some(form);
+            self.sent = if may_have_failed { after } else { self.sent.max(after) };
+            self.bundled_to = self.bundled_to.min(self.sent);
+        }
+        self.form = wanted.map(|(_, form)| form);
+    }
 }
 
 impl Source {
@@ -135,12 +153,17 @@ impl Feed {
         let counted = lattice.last_checkpoint().0;
         let source = self.source.as_mut().filter(|source| source.peer == peer);
         let (source, is_admitted) = match (message, source) {
-            (Message::Subscribe(subscription), _) => return link.subscription = subscription,
+            (Message::Subscribe(subscription), _) => return link.subscribe(subscription),
             (Message::Push(after, bytes), Some(source)) if after <= counted => {
                 (source, bundle::admit_small(lattice, &bytes, 0).is_ok())
             }
             (Message::Delta(after, bytes), Some(source)) if after <= counted => {
-                (source, bytes.len() <= LARGEST && delta::admit(lattice, after, &bytes).is_some())
+                (source, admit_delta(lattice, after, &bytes))
+            }
+            // A source that was given up may only have been slow. To drop its steps would make each link wait for its own copies.
+            (Message::Delta(after, bytes), None) if after <= counted && link.was_source => {
+                _ = admit_delta(lattice, after, &bytes);
+                return;
             }
             _ => return,
         };
@@ -177,7 +200,7 @@ impl Feed {
         lattice: &Lattice<impl BlockStore>,
         gossip: &mut Gossip,
     ) -> Vec<(Peer, Message)> {
-        let is_pushing = self.role.relays_blocks() && self.links.values().any(|link| link.subscription.is_some());
+        let is_pushing = self.role.relays_blocks() && self.links.values().any(|link| link.form.is_some());
         if is_pushing && self.gossiped < lattice.len() && clock.expired(Timer::Gossiped, self.mark.1) {
             (self.gossiped, self.mark) = (self.mark.0, (lattice.len(), clock.now()));
         }
@@ -210,7 +233,7 @@ impl Feed {
 
     /// Whether this peer gets its checkpoints from here.
     pub fn is_feeding(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.subscription.is_some())
+        self.links.get(&peer).is_some_and(|link| link.form.is_some())
     }
 
     /// Whether checkpoints are arriving.
@@ -224,9 +247,11 @@ impl Feed {
     }
 
     fn push(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, gossip: &Gossip, peer: Peer) {
-        let Some(Link { subscription, left_at, pace, is_waiting, .. }) = self.links.get_mut(&peer) else { return };
+        let Some(Link { form, sent, bundled_to, left_at, pace, is_waiting, .. }) = self.links.get_mut(&peer) else {
+            return;
+        };
         *is_waiting = false;
-        let Some((sent, form)) = subscription else { return };
+        let Some(form) = form else { return };
         let (ours, theirs) = (lattice.last_checkpoint().0, gossip.tip(peer).unwrap_or(0));
         let wanted @ (after, form) = (theirs.max(*sent), *form);
         let is_ledger = self.role == Role::Ledger;
@@ -264,6 +289,9 @@ impl Feed {
         });
         if let Some(push) = push {
             (*sent, *left_at) = (ours, None);
+            if matches!(push, Message::Push(..)) {
+                *bundled_to = ours;
+            }
             self.out.push((peer, push));
         } else {
             *left_at = Some(after);
@@ -291,12 +319,18 @@ impl Feed {
         let is_nearer = |current| link.failed_at.is_none() && tip(best).saturating_sub(tip(current)) >= CLEAR_LEAD;
         if has_failed || current.is_none_or(is_nearer) {
             self.out.extend(current.filter(|peer| *peer != best).map(|peer| (peer, Message::Subscribe(None))));
-            self.out.push((best, Message::Subscribe(Some((counted, Form::Full)))));
-            self.source = Some(Source { peer: best, full_pushes: 1 });
+            self.source.take_if(|source| source.peer != best);
+            let source = self.source.get_or_insert(Source { peer: best, full_pushes: 1 });
+            self.out.push((best, Message::Subscribe(Some((counted, source.form())))));
+            self.links.entry(best).and_modify(|link| link.was_source = true);
             self.behind = Some((counted, clock.now()));
             clock.expired(Timer::FeedSilence, clock.now());
         }
     }
+}
+
+fn admit_delta(lattice: &mut Lattice<impl BlockStore>, after: u64, bytes: &[u8]) -> bool {
+    bytes.len() <= LARGEST && delta::admit(lattice, after, bytes).is_some()
 }
 
 fn takes_steps(peer: Peer, is_uplink: bool, checkpoints_apart: u64) -> bool {

@@ -116,21 +116,43 @@ fn a_payment_that_a_slow_session_has_held_back_calls_for_no_second_session() {
     assert_eq!(reconciliations.take().len(), 1);
 }
 
-#[test]
-fn gateways_that_have_fallen_behind_at_different_checkpoints_share_their_steps() {
-    let mut mesh = settled_star(8);
-    let trade = SHARED.trade(40..400, 640);
-    for (gateway, blocks) in (1..).zip(trade.blocks[SHARED.blocks.len()..].chunks(20)) {
+/// The ledger signs 64 checkpoints of so many blocks. The first gateway is cut off after the first, and so on.
+fn left_behind(gateways: usize, blocks_each: usize) -> Mesh {
+    let mut mesh = settled_star(gateways);
+    let trade = SHARED.trade(40..400, 32 * blocks_each as u64);
+    for (gateway, blocks) in (1..).zip(trade.blocks[SHARED.blocks.len()..].chunks(blocks_each)) {
         mesh.phones[LEDGER].admit(|lattice| {
             blocks.iter().for_each(|(_, id, block)| _ = lattice.insert(id, block, Some(&StoredProof::default())));
             lattice.update();
         });
         anchor(&mut mesh);
-        if gateway <= 8 {
+        if gateway <= gateways {
             mesh.until(|mesh| mesh.phones[gateway].lattice().len() == mesh.phones[LEDGER].lattice().len());
             mesh.cut_off(gateway);
         }
     }
+    mesh
+}
+
+#[test]
+fn steps_that_each_take_longer_than_a_gateway_waits_do_not_fill_its_uplinks_with_copies() {
+    for uplinks in [1, 2] {
+        let (mut mesh, sent) = (left_behind(1, 460), Rc::new(Cell::new(0)));
+        let counter = sent.clone();
+        mesh.meddler = Box::new(move |_, message| {
+            counter.set(counter.get() + usize::from(matches!(message, Message::Feed(feed::Message::Delta(..)))));
+            if is_frame(&message) { vec![] } else { vec![message] }
+        });
+        (0..uplinks).for_each(|_| mesh.join(LEDGER, 1, 2000));
+        let began = mesh.now.as_secs_f64();
+        let took = mesh.until(is_settled) - began;
+        assert!(sent.get() <= 10 * uplinks && took < 90.0, "{uplinks} uplinks: {} steps in {took} s", sent.get());
+    }
+}
+
+#[test]
+fn gateways_that_have_fallen_behind_at_different_checkpoints_share_their_steps() {
+    let mut mesh = left_behind(8, 20);
     let steps = record(&mut mesh, |_, message| match message {
         Message::Feed(feed::Message::Delta(after, _)) => Some(*after),
         _ => None,
@@ -172,4 +194,26 @@ fn gateways_share_the_rest_of_a_backlog_after_they_and_the_ledger_have_restarted
     (1..=4).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
     mesh.until(is_settled);
     assert!((1..=3).contains(&bundles.borrow().len()), "{bundles:?}");
+}
+
+/// When a reconciliation across some 350 forks has ended, if that is within ten minutes.
+fn reconciles_forks_with_a_crash_every(seconds: u128) -> Option<u128> {
+    let mut mesh = star(&SHARED.trade(40..400, 4000), &[SHARED.trade(40..400, 2000).trade(41..400, 2000)]);
+    let ended = record(&mut mesh, reconciliation);
+    let took = mesh.until(|mesh| {
+        if mesh.now.as_millis() % (seconds * 1000) == 0 {
+            mesh.restart(1);
+            mesh.join(LEDGER, 1, 500);
+        }
+        !ended.borrow().is_empty() || mesh.now.as_secs() >= 600
+    });
+    ended.take().first().map(|_| took as u128)
+}
+
+#[test]
+#[should_panic(expected = "it begins again")]
+fn a_reconciliation_across_many_forks_goes_on_after_each_crash() {
+    let unbroken = reconciles_forks_with_a_crash_every(600).expect("it ends if nothing crashes");
+    assert!(unbroken > 15, "{unbroken} s leave no time to get anywhere between crashes");
+    assert!(reconciles_forks_with_a_crash_every(unbroken * 2 / 3).is_some(), "it begins again");
 }
