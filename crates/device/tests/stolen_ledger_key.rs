@@ -1404,3 +1404,33 @@ fn a_full_disk_in_a_merge_shows_no_verdict_under_a_replaced_key_and_says_that_it
     mesh.chain(&[LEDGER, GATEWAY, PHONE]);
     mesh.within(130, |mesh| agree(mesh, PHONE) && state(mesh) == (true, false));
 }
+
+/// A peer shows a phone the new key's first checkpoint, just after the phone's disk has got room for the rest of a merge.
+fn hangs_up_on_the_new_keys_checkpoint(is_handover_lost: bool) -> bool {
+    let mut mesh = Mesh::new("LGF");
+    fill_old_disk_in_a_merge(&mut mesh);
+    let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[VICTIM].public(), Default::default());
+    let carrier = mesh[LEDGER].network().handover().unwrap().clone();
+    let next = mesh[LEDGER].lattice().checkpoints_numbered(carrier.number + 1).next().unwrap();
+    mesh[PHONE].link_up(peer, key);
+    if !is_handover_lost {
+        mesh[PHONE].receive(peer, &checkpoints(&carrier).encode(), now);
+    }
+    mesh.disk(PHONE).set_room(None);
+    mesh[PHONE].flush(now).unwrap();
+    assert!(!mesh[PHONE].is_storage_full());
+    mesh[PHONE].receive(peer, &checkpoints(&next).encode(), now);
+    mesh[PHONE].flush(now).unwrap().iter().any(|action| matches!(action, Action::Close(_)))
+}
+
+#[test]
+fn a_node_whose_lattice_has_yet_to_follow_a_new_key_does_not_hang_up_on_its_checkpoints() {
+    assert!(!hangs_up_on_the_new_keys_checkpoint(false));
+}
+
+/// B30. Both messages go in one lane, so only a simulated link can lose the first or let the second overtake it.
+#[test]
+#[should_panic(expected = "it looks forged")]
+fn nor_does_a_node_whose_link_has_lost_the_handover() {
+    assert!(!hangs_up_on_the_new_keys_checkpoint(true), "it looks forged");
+}

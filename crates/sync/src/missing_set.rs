@@ -54,6 +54,20 @@ impl MissingSet {
         self.deferred.append(&mut losers);
     }
 
+    /// The peer has since counted this checkpoint, and so holds all that it anchors. Returns how many blocks that leaves out.
+    pub(crate) fn advance_to(&mut self, lattice: &Lattice<impl BlockStore>, checkpoint: u64) -> u32 {
+        let checkpoint = checkpoint.min(lattice.last_checkpoint().0);
+        let is_in_doubt = lattice.equivocation().is_some() || lattice.is_switching();
+        if checkpoint <= self.checkpoint || self.most_checkpoints.is_some() || is_in_doubt {
+            return 0;
+        }
+        let Some(later) = lattice.anchored_since(checkpoint).map(BTreeSet::from_iter) else { return 0 };
+        let before = self.blocks.len();
+        self.blocks.retain(|at| !lattice.is_anchored(*at) || later.contains(at));
+        self.checkpoint = checkpoint;
+        (before - self.blocks.len()) as u32
+    }
+
     /// Whether the peer is missing a block, or may be.
     pub(crate) fn lacks(&self, at: Ref) -> bool {
         self.blocks.binary_search(&at).is_ok() || self.deferred.contains(&at)

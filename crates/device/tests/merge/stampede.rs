@@ -7,7 +7,7 @@ use std::rc::Rc;
 use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::StoredProof;
 use kestrel_sync::session::{self, Delivery, Frame};
-use kestrel_sync::{Config, feed};
+use kestrel_sync::{Config, feed, gossip};
 
 use super::SHARED;
 use super::rig::{History, Mesh, SLOW};
@@ -116,21 +116,67 @@ fn a_payment_that_a_slow_session_has_held_back_calls_for_no_second_session() {
     assert_eq!(reconciliations.take().len(), 1);
 }
 
-/// The ledger signs 64 checkpoints of so many blocks. The first gateway is cut off after the first, and so on.
-fn left_behind(gateways: usize, blocks_each: usize) -> Mesh {
-    let mut mesh = settled_star(gateways);
+#[test]
+fn a_session_that_was_slow_to_begin_brings_nothing_that_the_feed_has_brought_meanwhile() {
+    let (mut mesh, is_stalled) = (settled_star(1), Rc::new(Cell::new(true)));
+    let (stalls, mut held) = (is_stalled.clone(), Vec::new());
+    mesh.meddler = Box::new(move |from, message| {
+        let has_payment = matches!(message, Message::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_)));
+        match message {
+            _ if from == LEDGER => vec![message],
+            Message::Owner(_) | Message::Expedited(_) | Message::Light(_) => vec![],
+            _ if has_payment => vec![],
+            _ if !stalls.get() => held.drain(..).chain([message]).collect(),
+            _ if !is_frame(&message) => vec![message],
+            _ => {
+                held.push(message);
+                vec![]
+            }
+        }
+    });
+    let answers = record(&mut mesh, |from, message| match message {
+        Message::Session(session::Message::Frame(_, Frame::Answer { bundle, .. })) if from == LEDGER => {
+            Some(*bundle == Delivery::Empty)
+        }
+        _ => None,
+    });
+    // Its gossip is lost, so the gateway starts a session 20 s later.
+    mesh.pay(1).unwrap();
+    mesh.until(|mesh| mesh.now.as_secs() >= 50);
+    anchor_in_turn(&mut mesh, 20, |mesh, _| _ = mesh.until(|mesh| is_level(mesh, 1)));
+    let later = mesh.now.as_secs() + 2;
+    mesh.until(|mesh| mesh.now.as_secs() >= later);
+    is_stalled.set(false);
+    mesh.until(is_settled);
+    assert_eq!(answers.take(), [true].into());
+}
+
+fn is_level(mesh: &Mesh, gateway: usize) -> bool {
+    mesh.phones[gateway].lattice().last_checkpoint() == mesh.phones[LEDGER].lattice().last_checkpoint()
+}
+
+/// The ledger signs 64 checkpoints of so many blocks. `after_each` is told how many it has signed.
+fn anchor_in_turn(mesh: &mut Mesh, blocks_each: usize, after_each: impl Fn(&mut Mesh, usize)) {
     let trade = SHARED.trade(40..400, 32 * blocks_each as u64);
-    for (gateway, blocks) in (1..).zip(trade.blocks[SHARED.blocks.len()..].chunks(blocks_each)) {
+    for (count, blocks) in (1..).zip(trade.blocks[SHARED.blocks.len()..].chunks(blocks_each)) {
         mesh.phones[LEDGER].admit(|lattice| {
             blocks.iter().for_each(|(_, id, block)| _ = lattice.insert(id, block, Some(&StoredProof::default())));
             lattice.update();
         });
-        anchor(&mut mesh);
+        anchor(mesh);
+        after_each(mesh, count);
+    }
+}
+
+/// The first gateway is cut off after the first of those checkpoints, and so on.
+fn left_behind(gateways: usize, blocks_each: usize) -> Mesh {
+    let mut mesh = settled_star(gateways);
+    anchor_in_turn(&mut mesh, blocks_each, |mesh, gateway| {
         if gateway <= gateways {
-            mesh.until(|mesh| mesh.phones[gateway].lattice().len() == mesh.phones[LEDGER].lattice().len());
+            mesh.until(|mesh| is_level(mesh, gateway));
             mesh.cut_off(gateway);
         }
-    }
+    });
     mesh
 }
 
@@ -203,7 +249,7 @@ fn reconciles_forks_with_a_crash_every(seconds: u128) -> Option<u128> {
     let took = mesh.until(|mesh| {
         if mesh.now.as_millis() % (seconds * 1000) == 0 {
             mesh.restart(1);
-            mesh.join(LEDGER, 1, 500);
+            mesh.join(LEDGER, 1, 200);
         }
         !ended.borrow().is_empty() || mesh.now.as_secs() >= 600
     });

@@ -61,6 +61,8 @@ pub(super) struct Session {
     vouches: bool,
     /// The accounts that the peer says it has capped.
     pub capped: Vec<Address>,
+    /// On an uplink, the last checkpoint that the peer says it has counted.
+    pub counted: u64,
     /// Whether either end has withheld blocks in the latest session.
     pub has_withheld: bool,
     /// Open while the next move is the peer's.
@@ -153,6 +155,7 @@ impl Session {
             mark,
             vouches,
             capped,
+            counted: 0,
             has_withheld,
             next_frame,
         }
@@ -286,7 +289,12 @@ impl Session {
         let Some(mut outcome) = outcome else { return Ok(None) };
         let description =
             (outcome.wanted as usize > cx.config.large_blocks).then(|| Description::take_from(&mut outcome));
-        let withheld = outcome.missing.withhold(cx.lattice, &self.capped);
+        // At the peak the feed brings a large bundle's worth in nine seconds, and a large bundle calls for another session.
+        let fed = outcome.missing.advance_to(cx.lattice, self.counted);
+        if fed > 0 {
+            outcome.fork_points.retain(|at| outcome.missing.lacks(*at));
+        }
+        let withheld = fed + outcome.missing.withhold(cx.lattice, &self.capped);
         let is_large = outcome.missing.blocks.len() > cx.config.large_blocks;
         if is_large && Role::of(cx.lattice.network(), &self.address).anchors() {
             outcome.missing.defer_losers(cx.lattice);

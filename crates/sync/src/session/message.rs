@@ -73,7 +73,7 @@ pub enum Frame {
     },
     /// I have left this session: it timed out, or made no sense.
     Abort,
-    /// So many of the blocks that you lack will not come, since their accounts are capped at your end or at mine.
+    /// So many of the blocks that you lack will not come, since their accounts are capped at either end, or you have counted their checkpoints since.
     Withheld(u32),
 }
 
