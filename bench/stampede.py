@@ -230,7 +230,7 @@ def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel")
     cli.add_argument("folder", type=Path)
-    cli.add_argument("fault", choices=("cut", "crash", "pause"))
+    cli.add_argument("fault", choices=("cut", "half", "restart", "crash", "pause"))
     cli.add_argument("--seconds", type=float, default=15, help="how long the fault lasts")
     cli.add_argument("--accounts", type=int, default=RESIDENTS)
     cli.add_argument("--gateways", type=int, default=60)
