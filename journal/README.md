@@ -274,6 +274,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A lost database and a fresh roster signed numbers again](fresh-roster.md) |
 | | [`replace-ledger` dropped what only notaries held](replace-ledger-needs-a-quorum.md) |
 | | [Retired notaries passed for a quorum, and held up a new key](retired-notaries.md) |
+| | [The ledger stalled when all gateways needed it at once](stampede.md) |
+| | [A node hung up on a new ledger key's checkpoint](hang-up-on-a-new-key.md) |
 | | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |

@@ -83,7 +83,7 @@ A minute after the failover of run 2, the surviving ledger's thread filled, its 
 But it began 600 s after its links had come up, which is `PeriodicSession`. Run 1 has the same spike 600 s after its links. Its load had ended by then, and it recovered in 20 s.
 
 Each uplink now has its own period, of 500 to 600 s. **The whole valley has not been run with that.** Nor do we know what kept the ledger full, so any other burst of sessions may do the same.
-Steps are packed for each gateway apart, and may be part of it.
+Steps are packed for each gateway apart, and may be part of it. [The causes were found later.](stampede.md)
 
 ### Not cured
 - **A whole catchment that restarts at the peak.** On virtual time, 2,500 phones can all sign within 50 s. On 40 cores they cannot, and the roads and then the processors fill. Run 1 had 930 phones out, and run 2, whose gateway's machine was full from the restart on, 2,237. It was not traced.
