@@ -21,7 +21,7 @@ A receive that states its sum would need no neighbour, but changes the hash, the
 
 **Tests.** The two `nor_does_it_add…`, which were expected to fail, and `a_loss_that_she_never_had_ends_for_good…`. The first test above now runs with no tags, so it still checks the bound.
 
-**Cost.** About 20 bytes for each such claim on each new link, and nothing for other wallets. Each new link reads the tag book twice, which is at most 4,096 entries in memory.
+**Cost.** About 20 bytes for each such claim on each new link, and nothing for other wallets. Each new link reads the tag book twice, which is at most 8,192 entries in memory.
 
 ## What remains
 Until she meets a neighbour that has the tag, the page errs towards caution (`a_lost_disk_adds_no_loss_though_no_neighbour_has_her_tag`, expected to fail). Saving the limit again writes the loss off.

@@ -13,6 +13,9 @@ use kestrel_wallet::{Owner, Payment, View};
 
 use crate::Device;
 
+/// A loser's retry is sought among so many of the latest payments at its price.
+const MOST_RIVALS: usize = 8;
+
 /// A send among those with one payer, payee and face amount.
 struct Alike {
     id: BlockId,
@@ -76,6 +79,19 @@ fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId
     unpaid
 }
 
+/// Each loser with each final winner that may be its retry. There are none once the payer has settled any, since her own count
+/// may then have used that winner for another loser.
+fn possible_retries<'a>(view: &dyn View, sends: &'a [Alike]) -> impl Iterator<Item = (BlockId, BlockId)> + use<'a> {
+    let is_untouched = sends.iter().all(|send| !send.has_lost() || view.owing(&send.id).repaid == 0);
+    let ordinary = sends.iter().filter(move |send| is_untouched && send.payment.repays.is_none());
+    let has_won = |send: &&Alike| send.payment.judgement.is_final && send.payment.judgement.verdict == Verdict::Applied;
+    ordinary.clone().filter(|send| send.has_lost()).flat_map(move |loser| {
+        let winners =
+            ordinary.clone().rev().filter(has_won).filter(|it| it.request.is_none() || it.request == loser.request);
+        winners.take(MOST_RIVALS).map(|winner| (loser.id, winner.id))
+    })
+}
+
 impl<D: Disk> Device<D> {
     /// Finds the owner's unpaid sales in her history, which must be up to date. Says whether that must be reviewed again.
     pub(crate) fn review_unpaid_sales(&mut self) -> bool {
@@ -85,7 +101,9 @@ impl<D: Disk> Device<D> {
         let precedes = |winner: &BlockId, loser: &BlockId| {
             winner.seq < loser.seq && view.number_of(winner) < view.number_of(loser)
         };
+        let mut pairs = Vec::new();
         for sends in self.incomes_like_lost_sales(owner, &*view).into_values() {
+            pairs.extend(possible_retries(&*view, &sends).filter(|(loser, winner)| !precedes(winner, loser)));
             let unpaid = unpaid(&*view, &sends, precedes);
             if let Some(first) = unpaid.keys().next()
                 && sends.len() > 1
@@ -97,17 +115,20 @@ impl<D: Disk> Device<D> {
         }
         drop(view);
         self.notes.hand_back(evidence);
-        let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales));
+        let retried = self.retried_among(pairs);
+        let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales, retried));
         self.sleep.has_news |= is_news;
         is_news
     }
 
-    /// By payer and face amount, the payments to the owner that look like a lost one which has answered a request.
+    /// By payer and face amount, the payments to the owner that look like a lost one which has answered a request, or is owed.
     fn incomes_like_lost_sales(&self, owner: &Owner, view: &dyn View) -> BTreeMap<(Address, Amount), Vec<Alike>> {
         let (entries, mut groups) = (owner.history().entries(), BTreeMap::new());
         for number in owner.history().lost_incomes() {
             let Some(payment) = view.listed(number) else { continue };
-            if self.notes.answered(&view.id_of(number)).is_none() {
+            let send = view.id_of(number);
+            let may_be_owed = entries[&number].state.owing.owed > 0 || owner.is_retried_income(&send);
+            if self.notes.answered(&send).is_none() && !(may_be_owed && self.has_order_secret(&send)) {
                 continue;
             }
             // A light wallet may have forgotten the repayment.

@@ -413,15 +413,29 @@ fn a_loser_is_owed_as_far_as_its_retry_has_bounced() {
     }
 }
 
-/// Only the payer can discharge it.
-#[test]
-#[should_panic(expected = "a retried payment is owed")]
-fn a_retry_is_no_loss_though_its_payer_never_comes_back() {
-    let mut mesh = Mesh::new("LGFFF");
-    let lost = pay_on_both_branches(&mut mesh, PRICE, true);
+/// What the stall has lost, once she has had time to ask for seals. The payer never comes back.
+fn lost_without_the_payer(mesh: &mut Mesh, is_retry: bool) -> u64 {
+    pay_on_both_branches(mesh, PRICE, is_retry);
     mesh.cut_off(PAYER);
-    hamlet_comes_to_town(&mut mesh);
-    assert_eq!(owing(&mut mesh, STALL, &lost).owed, 0, "a retried payment is owed");
+    hamlet_comes_to_town(mesh);
+    lost_by_stall(mesh);
+    mesh.wait(5);
+    lost_by_stall(mesh)
+}
+
+#[test]
+fn a_retry_is_no_loss_though_its_payer_never_comes_back() {
+    for (kinds, (is_retry, lost)) in KINDS.into_iter().flat_map(|it| [(it, (true, 0)), (it, (false, PRICE))]) {
+        assert_eq!(lost_without_the_payer(&mut Mesh::new(kinds), is_retry), lost, "{kinds}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a retried payment is a loss")]
+fn a_retry_is_no_loss_though_its_payer_and_its_witness_stay_away() {
+    let mut mesh = Mesh::new("LGFFF");
+    mesh.meddle(|from, _, it| if from == GATEWAY && matches!(it, Message::Tags(_)) { Vec::new() } else { vec![it] });
+    assert_eq!(lost_without_the_payer(&mut mesh, true), 0, "a retried payment is a loss");
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl OrderIdentity {
 /// What the owner knows of a send that its blocks do not say, under her message authentication code.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderTag {
-    /// The send.
+    /// What a search names: the send, or else the seal.
     pub send: ShortHash,
     fact: TaggedFact,
     code: ShortHash,
@@ -57,6 +57,10 @@ enum TaggedFact {
     Recovered(u64),
     /// She signed it for this [`OrderIdentity`].
     Order { key: ShortHash, request: Option<ShortHash> },
+    /// The secret of its order, which only its payee gets, and never passes on.
+    OrderSecret(ShortHash),
+    /// Nothing more. The code is made under the secret of its order, so the payee of any send for that order can check it.
+    Seal,
 }
 
 impl OrderTag {
@@ -72,6 +76,35 @@ impl OrderTag {
         let TaggedFact::Order { key, request } = self.fact else { return None };
         let order = OrderIdentity { key: Some(key), request };
         if self.code == keyed_hash(payer, &("tag", send, order)) { Some(order) } else { None }
+    }
+
+    /// The tags by which a payee can tell a retry: a seal for any witness, and the secret for the payee alone.
+    pub(crate) fn for_payee(
+        payer: &SecretKey,
+        send: &BlockId,
+        key: ShortHash,
+        request: Option<RequestName>,
+    ) -> [Self; 2] {
+        let secret = keyed_hash(payer, &("secret", key, request));
+        let seal = Self::seal(secret, send);
+        [seal, Self { send: send.hash.into(), fact: TaggedFact::OrderSecret(secret), ..seal }]
+    }
+
+    /// Whether it is for its keeper alone.
+    pub fn is_secret(&self) -> bool {
+        matches!(self.fact, TaggedFact::OrderSecret(_))
+    }
+
+    /// If it has an order's secret, the seal that this send has if it is for the same order.
+    pub fn seal_of_retry(&self, retry: &BlockId) -> Option<Self> {
+        if let TaggedFact::OrderSecret(secret) = self.fact { Some(Self::seal(secret, retry)) } else { None }
+    }
+
+    /// A seal is filed under a name of its own, so that a payer's search does not bring it.
+    fn seal(secret: ShortHash, send: &BlockId) -> Self {
+        let hash =
+            |context| ShortHash::from(Hash(blake3::derive_key(context, &[&secret.0[..], &send.hash.0].concat())));
+        Self { send: hash("kestrel 2027 seal name"), fact: TaggedFact::Seal, code: hash("kestrel 2027 seal") }
     }
 
     pub(crate) fn of_recovery(payee: &SecretKey, send: ShortHash, cents: u64) -> Self {

@@ -5,18 +5,18 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kestrel_lattice::Address;
+use kestrel_lattice::{Address, BlockId};
 use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_wallet::order_tag::OrderTag;
 
 /// The file of order tags.
 pub const ORDER_TAGS_FILE: &str = "order-tags.log";
 /// When it has more than the first number of tags, it keeps the second.
-const MOST_TAGS: usize = 4096;
-const KEPT_TAGS: usize = 3072;
+const MOST_TAGS: usize = 8192;
+const KEPT_TAGS: usize = 6144;
 /// A payer repeats a tag until its payment is saved, so a new one is compared with so many of the latest.
 /// The tag of a recovery comes on every link, and is compared with all.
-const RECENT_TAGS: usize = 512;
+const RECENT_TAGS: usize = 1024;
 
 pub(super) struct TagBook<F> {
     /// A device that has never had a tag has no file for them.
@@ -36,6 +36,12 @@ impl<F: File> TagBook<F> {
 
     pub fn tags(&self) -> impl Iterator<Item = &OrderTag> {
         self.tags.iter().map(|(_, tag)| tag)
+    }
+
+    /// The secret that a send's payer has left for it.
+    pub fn secret_of(&self, send: &BlockId) -> Option<&OrderTag> {
+        let mut tags = self.tags.iter().filter(|(prefix, _)| *prefix == send.account.prefix()).map(|(_, tag)| tag);
+        tags.rfind(|tag| tag.is_secret() && tag.send == send.hash.into())
     }
 
     /// One account's tags of what it has recovered, latest first.
@@ -86,8 +92,8 @@ impl<F: File> TagBook<F> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_lattice::Hash;
     use kestrel_lattice::fixture::Fixture;
-    use kestrel_lattice::{BlockId, Hash};
     use kestrel_store::MemoryDisk;
 
     use super::*;

@@ -5,6 +5,7 @@
 
 mod book;
 mod recoveries;
+mod retried_incomes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,8 +13,8 @@ use std::time::Duration;
 use kestrel_lattice::BlockId;
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Meter, Peer, Timer};
-use kestrel_wallet::Owner;
 use kestrel_wallet::order_tag::{OrderTag, ShortHash};
+use kestrel_wallet::{Owner, View};
 
 pub use self::book::ORDER_TAGS_FILE;
 use self::book::TagBook;
@@ -37,6 +38,7 @@ pub(crate) struct OrderTags<F> {
     own: OwnSearch,
     /// The links on which the tags of recoveries have gone. None until the first poll.
     told: Option<BTreeSet<Peer>>,
+    seals: retried_incomes::SealSearch,
 }
 
 struct Path {
@@ -57,7 +59,14 @@ struct OwnSearch {
 impl<F: File> OrderTags<F> {
     pub fn open(disk: &mut impl Disk<File = F>) -> Result<Self, Error> {
         let budgets = Meter::new(BURST, Timer::TagSearch.period());
-        Ok(Self { book: TagBook::open(disk)?, paths: VecDeque::new(), budgets, own: OwnSearch::default(), told: None })
+        Ok(Self {
+            book: TagBook::open(disk)?,
+            paths: VecDeque::new(),
+            budgets,
+            own: OwnSearch::default(),
+            told: None,
+            seals: Default::default(),
+        })
     }
 
     fn remember(&mut self, search: ShortHash, to_payer: Option<Peer>) {
@@ -68,10 +77,15 @@ impl<F: File> OrderTags<F> {
     }
 }
 
-/// Sends a witness the tags of the owner's unsaved payments.
-pub(crate) fn leave_with<D>(cx: &mut Context<D>, owner: &Owner, witness: Peer) {
-    let latest = owner.unsaved().skip(owner.unsaved().len().saturating_sub(MOST_LEFT));
-    for tags in Vec::from_iter(latest.filter_map(|send| owner.order_tag(send))).chunks(TagMessage::MOST_TAGS) {
+/// Sends a witness the tags of the owner's unsaved payments. A secret goes only to its payee.
+pub(crate) fn leave_with<D>(cx: &mut Context<D>, owner: &Owner, view: &dyn View, witness: Peer) {
+    let mut tags = Vec::new();
+    for send in owner.unsaved().skip(owner.unsaved().len().saturating_sub(MOST_LEFT)) {
+        let Some((tag, [seal, secret])) = owner.order_tag(send).zip(owner.payees_tags(send)) else { continue };
+        let is_payee = view.payment(send).is_some_and(|payment| payment.payee == cx.address_of(witness));
+        tags.extend([tag, if is_payee { secret } else { seal }]);
+    }
+    for tags in tags.chunks(TagMessage::MOST_TAGS) {
         cx.send(witness, Message::Tags(TagMessage::Keep(tags.to_vec())));
     }
 }
@@ -96,7 +110,8 @@ impl<D: Disk> Device<D> {
             TagMessage::Search { search, relays_left, sends } => self.hear_search(peer, search, relays_left, sends),
             TagMessage::Found(search, found) => match tags.paths.iter_mut().find(|path| path.search == search) {
                 Some(Path { to_payer: None, .. }) => {
-                    let (hers, owner) = (self.learn_tags(&found), self.cx.identity.address());
+                    let (mut hers, owner) = (self.learn_tags(&found), self.cx.identity.address());
+                    hers.extend(found.iter().filter(|tag| self.order_tags.seals.wants(tag)));
                     let kept = self.order_tags.book.keep(&mut self.cx.disk, &owner, &hers);
                     self.cx.note_sync(kept);
                 }
@@ -119,7 +134,7 @@ impl<D: Disk> Device<D> {
         }
         tags.remember(search, Some(peer));
         sends.sort_unstable();
-        let found = tags.book.tags().filter(|tag| sends.binary_search(&tag.send).is_ok());
+        let found = tags.book.tags().filter(|tag| !tag.is_secret() && sends.binary_search(&tag.send).is_ok());
         let found = Vec::from_iter(found.take(TagMessage::MOST_TAGS).copied());
         if !found.is_empty() {
             cx.send(peer, Message::Tags(TagMessage::Found(search, found)));
@@ -150,6 +165,7 @@ impl<D: Disk> Device<D> {
     /// Tells the owner what her own notes say, and searches for the tags that she lacks.
     pub(crate) fn seek_orders(&mut self) {
         self.exchange_recoveries();
+        self.search_for_seals();
         let Some(account) = &mut self.account else { return };
         let noted = account.owner.sends_without_request().filter_map(|it| Some((*it, self.notes.get(it)?.request?)));
         for (send, request) in Vec::from_iter(noted) {

@@ -30,6 +30,7 @@ pub(super) struct OwnDebts {
     pub declined: BTreeSet<BlockId>,
     /// See [`Owner::note_unpaid_sales`].
     unpaid_sales: BTreeMap<BlockId, u64>,
+    retried_incomes: BTreeSet<BlockId>,
 }
 
 impl OwnDebts {
@@ -79,20 +80,28 @@ impl Owner {
         short.filter(|debt| (debt.to, debt.face) == (order.to, order.amount)).map(|debt| debt.send).max()
     }
 
-    /// Tells her which discharged payments to her have had no retry, and the cents that each lacks. Says whether that is news, in
-    /// which case [`Owner::review_history`] is due.
-    pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>) -> bool {
-        if sales == self.debts.unpaid_sales {
+    /// Tells her which discharged payments to her have had no retry, and the cents that each lacks, and which others have been
+    /// `retried`. Says whether that is news, in which case [`Owner::review_history`] is due.
+    pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>, retried: BTreeSet<BlockId>) -> bool {
+        if sales == self.debts.unpaid_sales && retried == self.debts.retried_incomes {
             return false;
         }
-        self.debts.unpaid_sales = sales;
+        (self.debts.unpaid_sales, self.debts.retried_incomes) = (sales, retried);
         self.history.reopen_repaid();
         true
+    }
+
+    /// Whether she has been told that this one was retried.
+    pub fn is_retried_income(&self, send: &BlockId) -> bool {
+        self.debts.retried_incomes.contains(send)
     }
 
     /// How far a rejected send has been made good, by her store and by what she knows of her own sales.
     pub(crate) fn owing(&self, view: &dyn View, send: &BlockId) -> Owing {
         let Owing { owed, due, repaid } = view.owing(send);
+        if self.debts.retried_incomes.contains(send) {
+            return Owing { owed: 0, due: 0, repaid: owed + repaid };
+        }
         let unpaid = self.debts.unpaid_sales.get(send).copied().unwrap_or(0);
         let more = unpaid.saturating_sub(owed).min(repaid);
         Owing { owed: owed + more, due: due + more, repaid: repaid - more }

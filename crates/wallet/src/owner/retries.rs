@@ -59,6 +59,11 @@ impl Owner {
         Some(OrderTag::new(&self.key, send, self.orders.key_of(send)?, self.request_of(send)))
     }
 
+    /// For the same send, a seal and a secret by which its payee can tell a retry.
+    pub fn payees_tags(&self, send: &BlockId) -> Option<[OrderTag; 2]> {
+        Some(OrderTag::for_payee(&self.key, send, self.orders.key_of(send)?, self.request_of(send)))
+    }
+
     /// The sends whose tags could answer an open question, or show that she has paid part of a request.
     pub fn untagged_sends(&self) -> impl Iterator<Item = &BlockId> {
         self.retries.review.untagged.union(&self.retries.forgotten.0)

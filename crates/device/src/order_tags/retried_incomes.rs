@@ -1,0 +1,76 @@
+//! Lost payments to the owner that were retried, though their payer has not come back to discharge them.
+//!
+//! A payee who is a payment's witness gets the secret of its order, and any other witness a seal. From the secret she works out
+//! the seal that a retry would have, and asks her neighbourhood for it by name. Nobody but the payer can have made it.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::BlockId;
+use kestrel_store::Disk;
+use kestrel_sync::Peer;
+use kestrel_wallet::order_tag::{OrderTag, ShortHash};
+
+use super::{RELAYS, links};
+use crate::{Device, Message, TagMessage};
+
+/// So many pairs of a loser and a winner are compared in one review, since a cheat can make any number.
+const MOST_PAIRS: usize = TagMessage::MOST_TAGS;
+
+#[derive(Default)]
+pub(super) struct SealSearch {
+    wanted: Vec<OrderTag>,
+    asked: BTreeSet<Peer>,
+}
+
+impl SealSearch {
+    pub fn wants(&self, tag: &OrderTag) -> bool {
+        self.wanted.contains(tag)
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Of these losers, each with a winner that may be its retry, those that the tags show to be retried. The other seals are sought.
+    pub(crate) fn retried_among(&mut self, pairs: Vec<(BlockId, BlockId)>) -> BTreeSet<BlockId> {
+        let (book, mut wanted) = (&self.order_tags.book, Vec::new());
+        let (mut retried, mut retries) = (BTreeSet::new(), BTreeSet::new());
+        for (loser, winner) in pairs.into_iter().take(MOST_PAIRS) {
+            let seal_by = |send| book.secret_of(send)?.seal_of_retry(&winner);
+            let Some(seal) = seal_by(&loser) else { continue };
+            if seal_by(&winner) == Some(seal) || book.tags().any(|tag| *tag == seal) {
+                if retries.insert(winner) {
+                    retried.insert(loser);
+                }
+            } else if book.secret_of(&winner).is_none() {
+                wanted.push((loser, seal));
+            }
+        }
+        let wanted = Vec::from_iter(wanted.into_iter().filter(|(loser, _)| !retried.contains(loser)).map(|it| it.1));
+        if wanted != self.order_tags.seals.wanted {
+            (self.order_tags.seals, self.sleep.has_news) = (SealSearch { wanted, asked: BTreeSet::new() }, true);
+        }
+        retried
+    }
+
+    pub(crate) fn has_order_secret(&self, send: &BlockId) -> bool {
+        self.order_tags.book.secret_of(send).is_some()
+    }
+
+    /// Asks each link once. Nothing is flooded, since the payer's discharge ends the loss too.
+    pub(super) fn search_for_seals(&mut self) {
+        let (seals, cx) = (&mut self.order_tags.seals, &mut self.cx);
+        if seals.wanted.is_empty() {
+            return;
+        }
+        let asked = std::mem::replace(&mut seals.asked, links(cx));
+        if seals.asked.is_subset(&asked) {
+            return;
+        }
+        let mut search = ShortHash([0; 8]);
+        self.challenges.fill(&mut search.0);
+        for peer in seals.asked.difference(&asked) {
+            let sends = seals.wanted.iter().map(|seal| seal.send).collect();
+            cx.send(*peer, Message::Tags(TagMessage::Search { search, relays_left: RELAYS[0], sends }));
+        }
+        self.order_tags.remember(search, None);
+    }
+}
