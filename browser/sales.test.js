@@ -142,6 +142,7 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
   test("a served sale is an earlier one in the history", async (t) => {
     const { resident, till, code } = await sale(t, "2");
     await resident.payCode(code);
+    await sees(till, ".banner.accept");
     await tap(till, "Next customer");
     await sees(till, "input.amount");
     await tap(till, "Back");

@@ -322,6 +322,11 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A service stopped scanning or starting, and the reports' other leads](services-and-leads.md) |
 | | [Bounds on memory changed the till's answers](bounds-of-the-till.md) |
 | | [A QR code has no second round](codes-with-no-second-round.md) |
+| | [A restored full stall accepted a served payment again](served-on-another-disk.md) |
+| | [A plain restart stranded a paid request](restart-strands-a-paid-request.md) |
+| | [A sale that was still waiting became an "Earlier sale"](waiting-sale-called-earlier.md) |
+| | [A cut-off full stall refused a QR payment of its printed code](printed-code-of-a-full-stall.md) |
+| | [A retry without the PIN did not resend a lost note](retry-without-the-pin.md) |
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |

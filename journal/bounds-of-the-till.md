@@ -21,8 +21,7 @@ A fault test showed why not: an unclaimed payment from before a lost disk could 
 - A batched payment is unclaimed until after a restart, and so passed for new. A request now records which payments were unclaimed when it was opened.
 - The payer counted a rejected part, and the till counted neither that nor its repayment. The repayment now counts. So does [what was recovered](repaid-at-the-stall.md).
 
-**What remains.** A payment that is claimed before a restart, while no client asks the till, may be old for all that the till knows, and is pointed out as such.
-Over 1,024 notes that are all ahead of their payments still push out the oldest of them.
+**What remains.** Over 1,024 notes that are all ahead of their payments still push out the oldest of them.
 
 **Cost.** One sync for each new request. A stall keeps about 400 bytes on disk for each listed payment with a note, where it kept at most 1,280 notes.
 

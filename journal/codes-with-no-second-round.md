@@ -8,4 +8,5 @@
   That costs bytes only when an owner is behind. Test: `full_stalls_code_does_not_catch_up_an_old_disk`.
 - **A cut-off full stall refused the code of a customer who had shopped in town.** The code began at her leaf, which a lattice cannot use. Such a stall's request now names its last checkpoint,
   and a payer who has seen a later one adds her last 64 blocks. That is up to about 4 KB more to scan, and nothing in a village that was cut off together.
-  A payer with more blocks than that since the cut, or one who has restarted since she read the request, still needs a link. Test: `full_stall_refuses_the_code_of_a_customer_who_has_shopped_in_town`.
+  A payer with more blocks than that since the cut still needs a link, since only the stall knows where its copy of her chain ends. Test: `full_stall_refuses_the_code_of_a_customer_who_has_shopped_in_town`.
+  [A later fix](printed-code-of-a-full-stall.md) covers printed codes and restarts.

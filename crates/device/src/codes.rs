@@ -7,7 +7,7 @@ use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 use kestrel_wallet::Keep;
-use kestrel_wallet::note::SignedNote;
+use kestrel_wallet::note::{Sale, SignedNote};
 
 use crate::settled_blocks::{first_page, logged_chain};
 use crate::{Device, Message, NoteMessage};
@@ -34,16 +34,20 @@ impl<D: Disk> Device<D> {
         Some(self.lattice_if_full()?.last_checkpoint().0)
     }
 
-    /// The owner has read a request that names this checkpoint.
-    pub fn note_payee_checkpoint(&mut self, payee: Address, checkpoint: u64) {
-        self.cut_off_payee = Some((payee, checkpoint));
+    /// The owner has read a till's request, which may name a checkpoint.
+    pub fn note_payee_checkpoint(&mut self, sale: Sale, checkpoint: Option<u64>) {
+        self.last_read_sale = Some((sale, checkpoint));
     }
 
-    /// The blocks that lead to a payment, if that request's payee may lack some that have been settled since. A lattice
-    /// cannot start from a leaf, and a code's reader cannot ask for more.
+    /// The blocks that lead to a payment, unless its request has shown that the payee needs none. A lattice cannot start
+    /// from a leaf, and a code's reader cannot ask for more. A printed code or an address says nothing of the payee's state.
     pub fn chain_for_payee(&mut self, id: BlockId, payee: Address) -> Option<Keep> {
-        let (address, checkpoint) = self.cut_off_payee?;
-        if address != payee || checkpoint >= self.state_root()?.number {
+        let root = self.state_root()?.number;
+        if let Some((sale, checkpoint)) = self.last_read_sale
+            && sale.payee == payee
+            && self.owner()?.request_of(&id) == Some(sale.request)
+            && checkpoint.is_none_or(|checkpoint| checkpoint >= root)
+        {
             return None;
         }
         let (entries, after) = (self.read_wallet_log().ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE));

@@ -556,9 +556,6 @@ impl<D: Disk> Device<D> {
         }
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
-        if let Some(send) = block.source_id() {
-            self.requests.note_claim(&*self.role.view(), send);
-        }
         account.owner.note_new_block(&*self.role.view(), id, block);
         let mut entries = account.owner.unlogged_for_advice();
         entries.extend(account.owner.entries_before(&*self.role.view(), block));

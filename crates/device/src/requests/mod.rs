@@ -3,14 +3,14 @@
 //! A payment answers at most one request, and only one that was opened before the payment first reached any disk of the
 //! payee's. A note cannot prove that, since a payer can sign a new note for an old send. Any start may be from an old or an
 //! empty disk, so nothing is judged until the wallet is ready to sign, when it has the receives of its earlier disks. A
-//! payment may be old if it was claimed before this run, or is dated by a day which no request of this run has offered.
+//! payment may be old if another disk has claimed it, or it is dated by a day which no request of this run has offered.
 //!
-//! Arrivals are ordered by their numbers, which mean nothing after a restart. A request that was open by then takes the
-//! payments that name it, unless they may be old.
+//! Arrivals are ordered by their numbers, which mean nothing after a restart. So a request also records how many payments
+//! the wallet log had claimed, and which others had come. After a restart it takes any later payment that names it.
 
 mod open;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId};
 use kestrel_store::{Disk, Error, File};
@@ -18,20 +18,16 @@ use kestrel_wallet::View;
 use kestrel_wallet::history::{Direction, Stage};
 use kestrel_wallet::note::{Note, RequestName, SignedNote};
 
-use self::open::OpenRequests;
+use self::open::{Earlier, OpenRequests};
 use crate::Device;
 
 /// A request looks at so many of the payments that came before it, since a customer may have paid early.
 const EARLIER_INCOMES: usize = 50;
-/// With each so many claims, those of payments that have left the history are forgotten.
-const CLAIMS_BETWEEN_SWEEPS: usize = 4096;
 
 pub(crate) struct Requests<F> {
     open: OpenRequests<F>,
     /// The number of the first payment since the owner last became ready to sign. None while she is not.
     ready_from: Option<u32>,
-    /// The sends that the owner has claimed since the start, each with the serial of the latest request by then.
-    claimed: BTreeMap<BlockId, u64>,
 }
 
 /// A payment to the owner, as one open request sees it.
@@ -70,18 +66,11 @@ pub enum Novelty {
 
 impl<F: File> Requests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
-        Ok(Self { open: OpenRequests::read(disk, owner)?, ready_from: None, claimed: BTreeMap::new() })
+        Ok(Self { open: OpenRequests::read(disk, owner)?, ready_from: None })
     }
 
     pub fn is_open(&self, name: RequestName) -> bool {
         self.open.get(name).is_some()
-    }
-
-    pub fn note_claim(&mut self, view: &dyn View, send: BlockId) {
-        self.claimed.entry(send).or_insert(self.open.last_serial());
-        if self.claimed.len().is_multiple_of(CLAIMS_BETWEEN_SWEEPS) {
-            self.claimed.retain(|send, _| view.payment(send).is_some());
-        }
     }
 
     /// Call it when the owner's payments may be numbered afresh.
@@ -95,20 +84,23 @@ impl<F: File> Requests<F> {
 impl<D: Disk> Device<D> {
     /// Opens a request, unless that has been done in this run. Says whether it has.
     pub fn open_request(&mut self, name: RequestName) -> bool {
-        let Some(account) = &self.account else { return false };
         if self.requests.open.get(name).is_some_and(|opening| opening.first_number.is_some()) {
             return true;
         }
-        let (history, view) = (account.owner.history(), self.role.view());
+        // No power cut may take back a claim that the request has counted.
+        self.sync_signed();
+        let Some(account) = &self.account else { return false };
+        let (history, claims, view) = (account.owner.history(), account.owner.own_claims(), self.role.view());
         let mut unclaimed = Vec::new();
         for number in history.unsettled().filter(|number| history.entries()[number].direction == Direction::In) {
             if view.listed(number).is_some_and(|payment| payment.claimed_at.is_none())
-                && self.notes.answered(&view.id_of(number)).is_none()
+                && claims.rank(&view.id_of(number)).is_none()
             {
                 unclaimed.push(view.id_of(number).hash);
             }
         }
-        let written = self.requests.open.open(&mut self.cx.disk, name, view.next_number(), unclaimed);
+        let earlier = Earlier { claims: claims.count(), unclaimed, is_complete: self.may_sign() };
+        let written = self.requests.open.open(&mut self.cx.disk, name, view.next_number(), earlier);
         self.sleep.has_news |= written.is_err();
         self.cx.note_sync(written);
         false
@@ -141,11 +133,12 @@ impl<D: Disk> Device<D> {
         }
         let id = view.id_of(number);
         let names = self.note(&id).and_then(|note| note.request);
-        let is_for_resumed_request = names == Some(request) && opening.was_open_before(&id.hash);
-        let is_since_opening = number >= opening.first_number? || is_for_resumed_request;
-        let is_claimed_since = self.requests.claimed.get(&id).is_some_and(|serial| *serial >= opening.serial);
+        let is_for_resumed_request = names == Some(request) && opening.is_resumed;
+        let rank = owner.own_claims().rank(&id);
+        let came_before = self.requests.open.came_before(opening, &id.hash, rank);
+        let is_since_opening = !came_before && (number >= opening.first_number? || is_for_resumed_request);
         let was_claimed_before =
-            payment.claimed_at.is_some() && !is_claimed_since || owner.may_have_accepted_before(view, &id);
+            payment.claimed_at.is_some() && rank.is_none() || owner.may_have_accepted_before(view, &id);
         let is_rejected = entry.state.stage() == Stage::Rejected;
         // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
         let leaves_no_trace = is_rejected && entry.state.moved == 0;
@@ -155,7 +148,7 @@ impl<D: Disk> Device<D> {
             Novelty::MaybeOld
         } else if !self.may_sign() {
             Novelty::NotKnownYet
-        } else if came_while_catching_up && !is_for_resumed_request {
+        } else if came_while_catching_up && (!is_for_resumed_request || opening.was_catching_up) {
             Novelty::ForOwnerToSay
         } else {
             Novelty::New

@@ -109,7 +109,12 @@ impl Phone {
         let is_listed = async || self.look(move |view| view.page.number_of(&id).is_some()).await;
         let was_known = is_listed().await?;
         let (mut receipt, mut note_receipt) = (None, None);
-        let mut messages = Vec::from_iter(chain.map(|chain| Owner::Keep(chain).into()));
+        let mut messages = Vec::new();
+        if let Some(chain) = chain
+            && self.handle.with(|device| device.lattice_if_full().is_some()).await?
+        {
+            messages.push(Owner::Keep(chain).into());
+        }
         messages.extend(with_note(note, Owner::Keep(keep)));
         for answer in self.handle.visit(payer, messages).await? {
             match answer {

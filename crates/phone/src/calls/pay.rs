@@ -98,19 +98,21 @@ impl Phone {
             return Err(Error::OwnRequest);
         }
         let locked = LockedOrder::new("pay", &(order.key, order.to, order.amount, order.request));
-        let Some(mut permit) = self.pin.try_permit(locked) else {
-            // A retry signs nothing.
-            return self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked).into());
-        };
         let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
+        let Some(mut permit) = self.pin.try_permit(locked) else {
+            // A retry signs no payment.
+            let payee = order.to;
+            let payment = self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked))?;
+            let note = Note { send: payment.id, payee, request, time, words };
+            self.handle.with(move |device| restore_note(device, note)).await.map_err(|_| Error::PaidButStopped)?;
+            return Ok(payment);
+        };
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
         let pay = move |device: &mut Device<Folder>| {
             let is_repeat = already_paid(device, &order, request)?.is_some();
             let id = device.pay_request(&order, earlier, request)?;
-            if request.is_some() || !words.as_str().is_empty() {
-                device.send_note(Note { send: id, payee: order.to, request, time, words });
-            }
+            send_note(device, Note { send: id, payee: order.to, request, time, words });
             let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
             Ok((id, payment, payee_unchecked(device, &order)))
         };
@@ -226,6 +228,19 @@ fn already_paid(
     match (device.owner().and_then(|owner| owner.request_of(&id)), request) {
         (Some(paid), Some(named)) if paid != named => Err(Refusal::KeyReused),
         _ => Ok(Some(id)),
+    }
+}
+
+fn send_note(device: &mut Device<Folder>, note: Note) {
+    if note.request.is_some() || !note.words.as_str().is_empty() {
+        device.send_note(note);
+    }
+}
+
+/// A crash can keep a payment and lose its note. Without the PIN, a note names only the request that the payment was signed for.
+fn restore_note(device: &mut Device<Folder>, note: Note) {
+    if device.owner().is_some_and(|owner| owner.request_of(&note.send) == note.request) {
+        send_note(device, note);
     }
 }
 

@@ -134,8 +134,8 @@ impl Phone {
         if let (Some(name), Some(day)) = (request.name, request.day) {
             self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
         }
-        if let Some(checkpoint) = request.checkpoint {
-            self.handle.with(move |device| device.note_payee_checkpoint(payee, checkpoint)).await?;
+        if let (Some(sale), checkpoint) = (request.sale(), request.checkpoint) {
+            self.handle.with(move |device| device.note_payee_checkpoint(sale, checkpoint)).await?;
         }
         if let (Some(sale), Some(amount)) = (request.sale(), request.amount) {
             self.handle.with(move |device| device.note_asked(sale, amount)).await??;

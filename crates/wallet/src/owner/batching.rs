@@ -104,14 +104,14 @@ impl Owner {
         *last = if is_payment || last.is_some() && *last == block.prev_id() { Some(id) } else { None };
     }
 
-    /// Whether a lost disk may have accepted this payment, and left no receive to show for it.
+    /// Whether another disk has claimed this payment, or may have accepted it and left no receive to show for that.
     pub fn may_have_accepted_before(&self, view: &dyn View, send: &BlockId) -> bool {
         let batching = &self.batching;
         let Some(payment) = view.payment(send) else { return false };
-        let Some(day) = day_of(view, &payment) else { return false };
         if payment.claimed_at.is_some() {
-            return self.claims.doubts.is_maybe_claimed(send);
+            return self.may_be_served_elsewhere(view, send) || self.claims.doubts.is_maybe_claimed(send);
         }
+        let Some(day) = day_of(view, &payment) else { return false };
         !batching.accepted.contains(send) && !batching.offered.as_ref().is_some_and(|days| days.contains(&day))
     }
 

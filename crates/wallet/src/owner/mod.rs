@@ -6,6 +6,7 @@ mod batching;
 mod chain;
 mod named;
 mod neighbours;
+mod own_claims;
 mod recoveries;
 mod repaying;
 mod retries;
@@ -22,17 +23,19 @@ use self::authorship::Authorship;
 use self::batching::Batching;
 pub use self::batching::MOST_IN_BATCH;
 pub(crate) use self::batching::day_of;
+pub use self::own_claims::OwnClaims;
 use self::repaying::OwnDebts;
 use self::retries::Retries;
 pub use self::sales::SalePaid;
 use self::sales::Sales;
+use crate::advice::{Basis, Doubt};
 use crate::claims::Claims;
 use crate::history::{History, WithheldRepayments, observe};
 use crate::order_tag::ShortHash;
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Listing, LogEntry, Loss, Repayment, View};
+use crate::{ChainState, Check, Listing, LogEntry, Loss, Repayment, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -43,6 +46,7 @@ pub struct Owner {
     retries: Retries,
     comparison: Comparison,
     claims: Claims,
+    own_claims: OwnClaims,
     batching: Batching,
     debts: OwnDebts,
     witnesses: Witnesses,
@@ -97,6 +101,7 @@ impl Owner {
             retries: Retries::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
+            own_claims: OwnClaims::default(),
             batching: Batching::default(),
             debts: OwnDebts::default(),
             witnesses: Witnesses::default(),
@@ -167,6 +172,7 @@ impl Owner {
                 }
                 if let Some(send) = block.source_id() {
                     self.batching.accepted.remove(&send);
+                    self.own_claims.note(&send);
                 }
                 match (request, &block.body) {
                     (Some(request), &Body::Send { to, amount, .. }) => self.orders.add(request, id, to, amount),
@@ -204,7 +210,10 @@ impl Owner {
             LogEntry::Nearby(nearby) => self.claims.waits.record(nearby),
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
             LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
-            LogEntry::Batched(send) => _ = self.batching.accepted.insert(send),
+            LogEntry::Batched(send) => {
+                self.batching.accepted.insert(send);
+                self.own_claims.note(&send);
+            }
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
         Vec::new()
@@ -235,7 +244,14 @@ impl Owner {
         {
             prev = block.prev_id();
             let signature = Signed { signature: self.key.sign(Domain::Block, &id.hash), bls: None };
+            let claimed = block.source_id();
             entries.push(LogEntry::Signed { block, signature, request: None, recovered: None });
+            // Once in the log, the receive would pass for one of this disk's.
+            if let Some(send) = claimed
+                && self.may_be_served_elsewhere(view, &send)
+            {
+                entries.push(LogEntry::Doubt(send, Doubt { check: Check::MaybeClaimed, basis: Basis::Nothing }));
+            }
         }
         if self.retries.tagged_from.is_none() {
             entries.push(LogEntry::Tagging);

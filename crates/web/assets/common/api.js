@@ -18,6 +18,16 @@ if (inLink() !== null) {
 if (offered && !sessionStorage.getItem("token")) sessionStorage.setItem("token", offered);
 addEventListener("hashchange", () => inLink() !== null && location.reload());
 
+/**
+ * Says whether the next run's link returns to this screen. The app may load that link before any call has been refused.
+ * @param {boolean} isWanted
+ */
+export function returnHere(isWanted) {
+  if (inLink() !== null) return;
+  if (isWanted) sessionStorage.setItem("locked-at", location.hash);
+  else sessionStorage.removeItem("locked-at");
+}
+
 /** Calls `send(token)` with the offered token, and if that is refused, with the stored one. */
 async function withToken(send) {
   if (offered) {

@@ -10,6 +10,7 @@ import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
+import { unfinishedSaleOf } from "./unfinished.js";
 
 const PAGE = 20;
 const MOST_PAGES_AT_ONCE = 5;
@@ -132,6 +133,7 @@ function row(payment) {
           : why && h("p.why", {}, t(why)),
         payment.repays && h("p.why", {}, t(`repayment-${direction}`)),
         payment.withheld && h("p.why", {}, t("withheld")),
+        unfinishedSaleOf(payment) && h("p.why", {}, t("unfinished-sale")),
       ),
     ),
   );

@@ -10,6 +10,7 @@ import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to 
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
+import { unfinishedSaleOf } from "./unfinished.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
@@ -22,7 +23,13 @@ export function payment({ id = "", order, repeat }, screen) {
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
   const refresh = follow(screen, live, () => call(`history/${encodeURIComponent(id)}`), (now) => {
-    if (now.repays) show(live, repayment(now));
+    const sale = unfinishedSaleOf(now);
+    if (sale && now.amount >= Number(sale.amount)) {
+      location.replace(toSale(sale));
+      return false;
+    }
+    if (sale) show(live, partOf(sale, now));
+    else if (now.repays) show(live, repayment(now));
     else show(live, now.direction === "in" ? received(now) : sent(now, repeat, mayRepeat));
     noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
@@ -76,6 +83,16 @@ export const adviceBanner = (advice, payment) => banner(advice, ADVICE_ICONS[adv
 export const isEarlierIncome = (payment) => payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed";
 
 export const earlierSale = (payment) => [banner("earlier", "wait", t("earlier-sale"), payment), note("care", "warning", t("earlier-sale-means"))];
+
+/** @type {(sale: import("./unfinished.js").Unfinished) => string} */
+const toSale = ({ amount, key }) => to("sale", { amount, key });
+
+/** @type {(sale: import("./unfinished.js").Unfinished, payment: any) => any[]} */
+const partOf = (sale, payment) => [
+  banner("wait", "wait", t("unfinished-sale"), payment),
+  h("a.button", { href: toSale(sale) }, t("see-sale")),
+  !payment.repays && reasons(payment),
+];
 
 function received(payment) {
   const isGrant = payment.stage === "final" && payment.with === state.wallet.agency;

@@ -1,6 +1,6 @@
 // One sale: its code, and then the answer. The node decides which payments count towards it.
 
-import { call } from "../common/api.js";
+import { call, returnHere } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { picture } from "../common/qr.js";
@@ -8,7 +8,8 @@ import { explain, money, t } from "../common/text.js";
 import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
-import { oneAtATime, randomKey, recall, state } from "./state.js";
+import { oneAtATime, randomKey, state } from "./state.js";
+import { begin, finish, noteName, shownBefore, unfinished } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -27,6 +28,7 @@ const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount
 /** @param {?(number | string)} amount */
 export function beginSale(amount) {
   const key = randomKey();
+  begin(key, amount);
   serve(key);
   location.replace(to("till", { amount, key }));
 }
@@ -35,11 +37,11 @@ export function beginSale(amount) {
 const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
 
 /**
- * Makes an unpaid request this tab's current sale.
+ * Makes an unpaid or unfinished request this tab's current sale.
  * @param {string} key
  */
 function serve(key) {
-  if (currentSale()?.key !== key) sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: recall("shown", []) }));
+  if (currentSale()?.key !== key) sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: shownBefore(key) }));
 }
 
 export const endSale = () => sessionStorage.removeItem("sale");
@@ -55,6 +57,12 @@ function isEarlier(key, payments) {
   return current?.key !== key || payments.some(({ id }) => current.shownBefore.includes(id));
 }
 
+/** @param {AbortSignal} left */
+function returnUntil(left) {
+  returnHere(true);
+  left.addEventListener("abort", () => returnHere(false));
+}
+
 /**
  * Shows the code until it is paid.
  * @param {Request} request
@@ -63,6 +71,7 @@ function isEarlier(key, payments) {
 export function till(request, { watch, left }) {
   const { key, amount } = request;
   if (!key) return beginSale(amount ?? null);
+  returnUntil(left);
   const [code, progress, others, copy] = [h("div.stack"), h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
   const showUnknown = () => show(progress, note("care", "unknown", t("advice-unknown")));
   /** @param {Arrival} arrival */
@@ -101,6 +110,7 @@ export function till(request, { watch, left }) {
  */
 async function drawCode(code, copy, { key, amount }) {
   const { text, ...drawing } = await call(`request?${new URLSearchParams(amount ? { key, amount } : { key })}`);
+  noteName(key, new URLSearchParams(text.split("?")[1]).get("request"));
   show(code, picture(drawing, t("code")));
   const button = h("button", {}, icon("copy"), t("copy"));
   button.addEventListener("click", async () => {
@@ -117,6 +127,10 @@ async function drawCode(code, copy, { key, amount }) {
  */
 export function sale(request, screen) {
   const [live, offer] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld")];
+  if (unfinished(request.key)) {
+    serve(request.key);
+    returnUntil(screen.left);
+  }
   const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, advice }) => {
     if (!advice) {
       location.replace(to("till", request));
@@ -134,9 +148,14 @@ export function sale(request, screen) {
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
     for (const { id } of payments) noteShown(id);
+    if (!document.hidden && (isPast || advice === "accept" || advice === "risky")) {
+      finish(request.key);
+      returnHere(false);
+    }
     claimOffer(offer, payments.find(({ withheld }) => withheld), refresh);
     return advice !== "accept" || payments.some((payment) => payment.can_flip);
   });
+  document.addEventListener("visibilitychange", refresh, { signal: screen.left });
   return [heading(t("payment")), live, offer, h("a.button.main", { href: to("request") }, icon("code"), t("next-customer"))];
 }
 

@@ -1,0 +1,81 @@
+// Which sales the page calls served, across restarts.
+
+import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { LIGHT, ask, headline, market } from "./market.js";
+import { sees, tap, until } from "./rig.js";
+
+for (const how of ["control: the tab is locked first", "the link is loaded at once, as the app does", "the link opens in a new tab"]) {
+  test(`a waiting sale is accepted after a restart (${how})`, async (t) => {
+    const { rig, gateway, stall, resident, till } = await market(t, LIGHT);
+    rig.handsOverTokens = false;
+    const code = await ask(till, "12");
+    for (const notary of rig.notaries) notary.kill("SIGSTOP");
+    const { id } = await resident.payCode(code);
+    await sees(till, ".banner h2", "Wait");
+    await stall.stop("SIGKILL");
+    await till.waitForEvent("requestfailed");
+    await stall.start([gateway]);
+    if (!how.includes("at once")) await sees(till, "#notices", "locked");
+    const page = how.includes("new tab") ? await till.context().newPage() : till;
+    await page.goto(stall.link);
+    for (const notary of rig.notaries) notary.kill("SIGCONT");
+    await until(async () => (await stall.call(`history/${id}`)).advice === "accept");
+    if (!page.url().includes("#/sale")) await page.locator(".history a", { hasText: "12.00" }).tap();
+    await sees(page, ".banner h2", /Hand it over|Earlier sale/);
+    assert.equal(await headline(page), "Hand it over");
+  });
+}
+
+test("a waiting sale is accepted after Next customer", async (t) => {
+  const { rig, stall, resident, till } = await market(t, LIGHT);
+  const code = await ask(till, "12");
+  for (const notary of rig.notaries) notary.kill("SIGSTOP");
+  const { id } = await resident.payCode(code);
+  await sees(till, ".banner h2", "Wait");
+  await tap(till, "Next customer");
+  await till.getByLabel("How much?").waitFor();
+  for (const notary of rig.notaries) notary.kill("SIGCONT");
+  await until(async () => (await stall.call(`history/${id}`)).advice === "accept");
+  await till.goBack();
+  await sees(till, ".banner h2", /Hand it over|Earlier sale/);
+  assert.equal(await headline(till), "Hand it over");
+});
+
+test("the history leads back to a sale that was left half paid, until that is served", async (t) => {
+  const { resident, till } = await market(t, LIGHT);
+  const [code, row] = [await ask(till, "12"), till.locator(".history a", { hasText: "+5.00" })];
+  await resident.payCode(code, 500);
+  await sees(till, ".note", "paid so far");
+  await till.evaluate(() => (location.hash = "#/"));
+  await sees(till, ".history .why", "Unfinished sale");
+  await resident.payCode(code, 700);
+  await row.tap();
+  await tap(till, "Go to the sale");
+  await sees(till, ".banner.accept", "12.00");
+  await tap(till, "Next customer");
+  await sees(till, "input.amount");
+  await tap(till, "Back");
+  await row.tap();
+  await sees(till, ".banner", "5.00");
+  assert.equal(await headline(till), "Earlier sale");
+});
+
+for (const [name, kind] of [["control: light", LIGHT], ["full", {}]]) {
+  test(`a served sale is not accepted again after a lost data folder (${name})`, async (t) => {
+    const { rig, gateway, stall, resident, till } = await market(t, kind);
+    await resident.payCode(await ask(till, "12"));
+    await sees(till, ".banner.accept");
+    await tap(till, "Next customer");
+    await until(async () => (await gateway.call(`accounts/${stall.address}`)).final_balance === 6200);
+    await stall.stop();
+    rmSync(join(rig.dir, stall.data), { recursive: true });
+    await (await stall.start([gateway])).ready();
+    await till.goto(stall.link);
+    await till.locator(".history a", { hasText: "12.00" }).tap();
+    await sees(till, ".banner .total", "12.00");
+    assert.notEqual(await headline(till), "Hand it over");
+  });
+}

@@ -1,0 +1,46 @@
+//! Which payments the owner has claimed on this disk, and in what order.
+//!
+//! A receive that she did not sign here comes from a lost disk or another phone, and she may have served its sale there.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{BlockId, Hash};
+
+use super::Owner;
+use crate::View;
+
+/// The sends that the wallet log has a receive of, or has accepted for a batch.
+#[derive(Default)]
+pub struct OwnClaims {
+    ranks: BTreeMap<Hash, usize>,
+}
+
+impl OwnClaims {
+    pub(super) fn note(&mut self, send: &BlockId) {
+        let rank = self.count();
+        self.ranks.entry(send.hash).or_insert(rank);
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.ranks.len()
+    }
+
+    /// How many there were when this one was first claimed.
+    pub fn rank(&self, send: &BlockId) -> Option<usize> {
+        self.ranks.get(&send.hash).copied()
+    }
+}
+
+impl Owner {
+    /// What her wallet log says that she has claimed.
+    pub fn own_claims(&self) -> &OwnClaims {
+        &self.own_claims
+    }
+
+    /// Whether a send that she has a receive of may have been served on another disk. A grant or her own send buys nothing.
+    pub(super) fn may_be_served_elsewhere(&self, view: &dyn View, send: &BlockId) -> bool {
+        let is_sale = send.account != self.address && send.account != view.network().agency_address();
+        is_sale && self.own_claims.rank(send).is_none()
+    }
+}

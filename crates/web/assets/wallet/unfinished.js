@@ -1,0 +1,60 @@
+// The sales for which no tab has yet said "Hand it over" or "Risky". They outlast a restart and "Next customer".
+//
+// The node knows which payments a sale has counted, but not what the owner has seen. A sale that is missing here is taken
+// for a served one, so a loss of the browser's storage never hands goods over twice.
+
+import { recall, remember } from "./state.js";
+
+/**
+ * `name` is the request's name in its code, and `lastShown` the last payment on the screen before the sale began.
+ * @typedef {{key: string, amount: ?(number | string), name?: ?string, lastShown?: string}} Unfinished
+ */
+
+const MOST_UNFINISHED = 1000;
+
+/** @type {() => Unfinished[]} */
+const all = () => recall("unfinished", []);
+
+/** @type {(key: string) => Unfinished | undefined} */
+export const unfinished = (key) => all().find((sale) => sale.key === key);
+
+/**
+ * @param {string} key
+ * @param {?(number | string)} amount
+ */
+export function begin(key, amount) {
+  remember("unfinished", [...all(), { key, amount, lastShown: recall("shown", []).at(-1) }].slice(-MOST_UNFINISHED));
+}
+
+/**
+ * @param {string} key
+ * @param {?string} name
+ */
+export function noteName(key, name) {
+  remember("unfinished", all().map((sale) => (sale.key === key ? { ...sale, name } : sale)));
+}
+
+/** @param {string} key */
+export function finish(key) {
+  if (unfinished(key)) remember("unfinished", all().filter((sale) => sale.key !== key));
+}
+
+/**
+ * The unfinished sale that has counted a payment, unless that is rejected.
+ * @param {{counted_for: ?string, stage: string}} payment
+ * @returns {Unfinished | undefined}
+ */
+export function unfinishedSaleOf({ counted_for: name, stage }) {
+  if (!name || stage === "rejected") return undefined;
+  return all().find((sale) => sale.name === name);
+}
+
+/**
+ * The payments that were on the screen before a sale began.
+ * @param {string} key
+ * @returns {string[]}
+ */
+export function shownBefore(key) {
+  const [shown, sale] = [recall("shown", []), unfinished(key)];
+  return sale ? shown.slice(0, shown.indexOf(sale.lastShown) + 1) : shown;
+}
