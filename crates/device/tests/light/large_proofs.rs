@@ -158,3 +158,17 @@ fn the_proofs_of_many_sends_of_one_payer_share_her_chain_and_its_signature() {
     }
     assert_eq!(builder.finish().runs.len(), 1);
 }
+
+/// A wallet signs 64 claims before it answers its next call, and each proof reads the payer's whole chain.
+#[test]
+fn claiming_a_backlog_of_proved_payments_builds_no_proof_again() {
+    let mut mesh = alone_with_a_large_proof();
+    bytes_to_pay(&mut mesh, BALANCE + 1);
+    let sends = Vec::from_iter((0..400).map(|_| mesh.pay(PAYER, STALL, 1)));
+    let unclaimed = |mesh: &Mesh| sends.iter().filter(|send| !mesh.is_claimed(STALL, send)).count();
+    mesh.within(5, |mesh| sends.iter().all(|send| mesh.is_applied(STALL, send)));
+    let built = mesh[STALL].light_wallet().unwrap().proofs_built();
+    assert!(unclaimed(&mesh) > 200);
+    mesh.within(600, |mesh| unclaimed(mesh) == 0);
+    assert_eq!(mesh[STALL].light_wallet().unwrap().proofs_built(), built);
+}

@@ -43,6 +43,8 @@ pub(super) struct Holdings {
     /// When each account last changed, by a count.
     touched: BTreeMap<Address, u64>,
     changes: u64,
+    /// See [`super::LightWallet::proofs_built`].
+    pub proofs_built: usize,
     /// The heap that it had when it last compacted.
     kept_heap: usize,
 }
@@ -102,6 +104,7 @@ impl Holdings {
             unrooted: BTreeMap::new(),
             touched: BTreeMap::new(),
             changes: 0,
+            proofs_built: 0,
             kept_heap: 0,
         }
     }
@@ -124,6 +127,7 @@ impl Holdings {
 
     /// Binds itself to keep these payments' proofs, as far as there is room. Returns those for which there was none.
     pub fn keep_proofs(&mut self, mut proofs: Vec<ProofToKeep>, config: &Config) -> BTreeSet<BlockId> {
+        self.proofs_built += proofs.len();
         // One payer's latest send comes first, since its proof serves for those before it.
         proofs.sort_by_key(|proof| Reverse(proof.send));
         // A proof is priced as it travels, with one signature a page. Honest blocks come one by one, each with its own, and

@@ -631,6 +631,11 @@ impl Payments {
         let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
         let mut proofs = Vec::new();
         for (send, entry) in reviewed {
+            // Her claim adds nothing to a payment's proof, and to build that again reads its payer's whole chain.
+            let has_same_verdict = self.get(send).is_some_and(|old| old.judgement == entry.judgement);
+            if self.is_signing && has_same_verdict && entry.claim.is_some() && send.account != self.owner {
+                continue;
+            }
             let payee = entry.terms.map_or(self.owner, |terms| terms.to);
             let is_decided = entry.closed_at.is_none() && entry.judgement != Judgement::WAITING;
             if is_decided && (payee == self.owner || has_unproved_claim || held.covered_since(send).is_some()) {
