@@ -281,6 +281,9 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |
 | | [Two failures that had not been traced](two-failures-traced.md) |
+| | [A stall denied a sale that its guard showed to be lost](lost-batch.md) |
+| | [The guard missed finality under a root that the backup held](finality-under-a-held-root.md) |
+| | [A light wallet with 7,000 blocks stopped answering](claims-rebuilt-proofs.md) |
 | | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
 | | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [A balance dipped when the road opened](balance-dips-when-the-road-opens.md) |

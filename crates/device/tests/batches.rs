@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use kestrel_device::Lookup;
 use kestrel_lattice::{BlockId, Day, Verdict};
+use kestrel_store::MemoryDisk;
 use kestrel_sync::Config;
 use kestrel_wallet::Refusal;
 use kestrel_wallet::history::{Advice, Money};
@@ -301,4 +303,38 @@ fn a_request_that_offered_the_day_is_answered_after_a_restart() {
 #[test]
 fn control_a_request_for_the_exact_minute_is_answered_after_a_restart() {
     assert_eq!(KINDS.map(|kinds| sale_across_a_restart(kinds, false)), [(Advice::Accept, true); 4]);
+}
+
+#[test]
+fn a_stall_whose_guard_names_a_lost_batch_denies_none_of_it_and_tells_no_balance_without_it() {
+    for (kinds, is_restored) in KINDS.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
+        println!("{kinds}, restored: {is_restored}");
+        let (mut mesh, guard) = (village(kinds), MemoryDisk::default());
+        mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+        assert!(mesh[STALL].keep_all());
+        let mut disk = mesh.backup(STALL);
+        mesh.cut_off(PAYERS[1]);
+        let sales = [buy(&mut mesh, PAYERS[0], 20), buy(&mut mesh, PAYERS[0], 30)];
+        assert_eq!(mesh[STALL].batched_cents(), 50);
+        if !is_restored {
+            disk = mesh.backup(STALL);
+        }
+        let is_right = |mesh: &mut Mesh| {
+            let denies = sales.iter().any(|sale| mesh[STALL].look_up_payment(sale) == Lookup::Absent);
+            !denies
+                && (!mesh[STALL].has_compared() || mesh.balance(STALL) + mesh[STALL].batched_cents() == BALANCE + 52)
+        };
+        for _ in 0..2 {
+            mesh.start_from(STALL, disk);
+            mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+            mesh.join(STALL, PAYERS[1]);
+            mesh.throughout(200, is_right);
+            assert!(mesh[STALL].may_sign() && mesh[STALL].keep_all());
+            assert_eq!((mesh[STALL].can_overrule(), mesh[STALL].has_compared()), (is_restored, !is_restored));
+            disk = mesh.backup(STALL);
+        }
+        mesh.chain(&[LEDGER, GATEWAY, STALL, PAYERS[0]]);
+        mesh.throughout(130, is_right);
+        assert!(mesh[STALL].has_compared());
+    }
 }

@@ -49,6 +49,14 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// The guard shows that a later disk knew of more that is final, if only under the same state root.
+    pub(crate) fn distrust_root_at_start(&mut self) {
+        if let Some(account) = &mut self.account {
+            account.earlier_finality.root_at_start = 0;
+        }
+        self.update_old_disk_record();
+    }
+
     /// Says whether the file is up to date. If not, the next flush tries again.
     pub(super) fn update_old_disk_record(&mut self) -> bool {
         let record = self.old_disk_record();

@@ -1,6 +1,8 @@
 //! A receive names only the id of its send, and can come back to an old disk without that. The owner was told of money that
 //! the device then knows nothing of, not even how much. So it tells no balance until that money has come or has lost.
 //!
+//! The same goes for the sends of a lost batch, which only the guard names.
+//!
 //! The send's last copy may be gone, and only she can decide to go on without it.
 //!
 //! A light wallet gets confirmations first, where the lost disk may have had proofs. It waits for those too, for a bounded time.
@@ -68,10 +70,13 @@ impl<D: Disk> Device<D> {
         self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
     }
 
-    /// Whether she waits for a send of which only her receive is held, so that not even its amount is known.
+    /// Whether she waits for a send of which only her receive is held, so that not even its amount is known. Or for a lost batch.
     pub(crate) fn awaits_unknown_income(&self) -> bool {
         if !self.awaits_income() {
             return false;
+        }
+        if !self.lost_batch().is_empty() {
+            return true;
         }
         if let Some(wallet) = self.role.wallet() {
             let mut waiting = wallet.open_entries().filter(|(_, it)| it.judgement.verdict == Verdict::Waiting);
@@ -115,7 +120,7 @@ impl<D: Disk> Device<D> {
         }
         let is_ready = self.has_compared_chain() && self.role.view().head().is_some();
         let lacks_proofs = self.role.wallet().is_some_and(|wallet| wallet.has_proofs_to_recover(&self.cx.clock));
-        let has_all = is_ready && self.waiting_receives() == 0 && !lacks_proofs;
+        let has_all = is_ready && self.waiting_receives() == 0 && self.lost_batch().is_empty() && !lacks_proofs;
         let (Some(account), clock) = (&mut self.account, &self.cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
         if has_all {
@@ -136,8 +141,11 @@ impl<D: Disk> Device<D> {
         lattice.account(&self.cx.identity.address()).map_or(0, |owner| lattice.waiting_receives(owner))
     }
 
-    /// Whether the owner has claimed a send that is neither held nor known to have lost.
+    /// Whether the owner has claimed or accepted a send that is neither held nor known to have lost.
     pub(crate) fn has_claimed_unheld(&self, send: &BlockId) -> bool {
+        if self.lost_batch().contains(send) {
+            return true;
+        }
         if let Some(wallet) = self.role.wallet() {
             return wallet.open_entry(send).is_some_and(|entry| entry.claim.is_some());
         }

@@ -1,4 +1,5 @@
-//! The guard's file: one sector with a checksummed [`Record`], and then the [`Receives`] that lead up to its block.
+//! The guard's file: one sector with a checksummed [`Record`], and then the [`Receives`] that lead up to its block, and the
+//! sends of the owner's batch.
 //!
 //! It is overwritten in place, so a full disk can still take the record. The receives need no checksum, since their hashes
 //! must end in the record's block.
@@ -29,6 +30,9 @@ pub(super) struct Record {
     pub merged: Hash,
     /// The last send that she has accepted for a batch, since no block of hers shows that.
     pub batched: Option<Hash>,
+    /// See [`kestrel_light::Record::FinalitySerial`]. A light wallet can hold a state root long before it learns what that
+    /// settles, so `finality` alone does not show that its folder is old. It is zero on a full node.
+    pub finality_serial: u64,
 }
 
 /// How far a device knew the ledger's checkpoints. A later ledger key counts for more than any number.
@@ -44,10 +48,12 @@ pub(super) struct Finality {
 pub(super) struct Receives {
     parent: Option<BlockId>,
     sends: Vec<BlockId>,
+    /// The sends that she has accepted, and whose receives are still to be signed.
+    pub batch: Vec<BlockId>,
 }
 
 impl Receives {
-    pub fn ending_in(view: &dyn View, last: BlockId) -> Self {
+    pub fn end_in(&mut self, view: &dyn View, last: BlockId) {
         let (mut parent, mut sends) = (last, Vec::new());
         while sends.len() < MOST_RECEIVES
             && let Some(block) = view.unanchored(&parent)
@@ -57,7 +63,7 @@ impl Receives {
             parent = prev;
         }
         sends.reverse();
-        Self { parent: Some(parent), sends }
+        (self.parent, self.sends) = (Some(parent), sends);
     }
 
     /// The blocks that lead from `head` to `last`, or none if these do not.

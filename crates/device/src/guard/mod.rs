@@ -30,6 +30,8 @@ pub(crate) struct Guard<D> {
     logged: Option<BlockId>,
     /// Whether the data folder has been behind the record's finality since the start, and the owner has not overruled that.
     is_ahead: bool,
+    /// The sends that a lost disk had accepted for a batch, until they are claimed or rejected here.
+    lost_batch: Vec<BlockId>,
 }
 
 impl Finality {
@@ -60,11 +62,13 @@ impl<D: Disk> Device<D> {
         let (network, logged) = (self.role.network().clone(), owner.last_logged());
         let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
         let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
+        let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
         // The last run may have stopped between writing the wallet log and the guard.
         if let Some(logged) = logged
             && self.is_logged_after(logged, record.block)?
         {
-            (record.block, receives) = (Some(logged), Receives::ending_in(&*self.role.view(), logged));
+            record.block = Some(logged);
+            receives.end_in(&*self.role.view(), logged);
         }
         file.write(&network, &record, Some(&receives))?;
 
@@ -73,13 +77,18 @@ impl<D: Disk> Device<D> {
         {
             account.owner.note_certified_block(&*self.role.view(), block);
         }
-        let is_ahead = record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
-        self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead });
+        let has_old_light_log = self.role.light().is_some() && record.finality_serial > self.finality_serial();
+        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
+        self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead, lost_batch });
         self.await_guarded_finality();
+        if has_old_light_log {
+            self.distrust_root_at_start();
+        }
         if let Some(hash) = record.batched {
             let is_it = |entry: &LogEntry| matches!(entry, LogEntry::Batched(send) if send.hash == hash);
             if !self.read_wallet_log()?.iter().any(is_it) {
                 self.lost_sales = LostSales::Batch;
+                self.await_income();
             }
         }
         Ok(())
@@ -89,6 +98,23 @@ impl<D: Disk> Device<D> {
     pub(crate) fn guard_batched(&mut self, send: Option<kestrel_lattice::Hash>) {
         if let Some(guard) = &mut self.guard {
             guard.record.batched = send;
+        }
+    }
+
+    /// See [`Guard::lost_batch`].
+    pub(crate) fn lost_batch(&self) -> &[BlockId] {
+        self.guard.as_ref().map_or(&[], |guard| &guard.lost_batch)
+    }
+
+    fn update_guarded_batch(&mut self) {
+        let (Some(guard), Some(account)) = (&mut self.guard, &self.account) else { return };
+        let is_back = |send: &BlockId| {
+            let payment = self.role.view().payment(send);
+            payment.is_some_and(|it| it.claimed_at.is_some() || it.judgement.is_final && it.judgement.moved == 0)
+        };
+        guard.lost_batch.retain(|send| !is_back(send));
+        if guard.written != Some(guard.record) || guard.logged != account.owner.last_logged() {
+            guard.receives.batch = guard.lost_batch.iter().chain(account.owner.batch()).copied().collect();
         }
     }
 
@@ -150,13 +176,14 @@ impl<D: Disk> Device<D> {
         if self.guard.is_none() || self.cx.failure.is_some() {
             return;
         }
+        self.update_guarded_batch();
         let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), self.checkpoint_in_folder());
         let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
         if let Some(block) = logged
             && guard.logged != logged
         {
             (guard.logged, guard.record.block) = (logged, logged);
-            guard.receives = Receives::ending_in(&*self.role.view(), block);
+            guard.receives.end_in(&*self.role.view(), block);
         }
         guard.save(network);
 
@@ -170,13 +197,18 @@ impl<D: Disk> Device<D> {
 
     /// Records the device's finality, which is durable by then. Call it before a client is told of it.
     pub(crate) fn guard_finality(&mut self) {
-        let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
+        let (shown, in_folder, serial) = (self.checkpoint_shown(), self.checkpoint_in_folder(), self.finality_serial());
         let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
         let guarded = guard.record.finality.checkpoint_in(network);
         if guarded < shown || guarded > in_folder && !guard.is_ahead {
             guard.record.finality = Finality::at(network, shown);
-            guard.save(network);
         }
+        guard.record.finality_serial = serial;
+        guard.save(network);
+    }
+
+    fn finality_serial(&self) -> u64 {
+        self.role.light().map_or(0, |light| light.wallet.finality_serial())
     }
 
     /// The last checkpoint on which an answer of this role can rest.
@@ -199,7 +231,8 @@ impl<D: Disk> Guard<D> {
         if self.written == Some(self.record) {
             return;
         }
-        let has_receives = self.written.is_some_and(|written| written.block == self.record.block);
+        let has_receives =
+            self.written.is_some_and(|it| (it.block, it.batched) == (self.record.block, self.record.batched));
         let result = self.file.write(network, &self.record, if has_receives { None } else { Some(&self.receives) });
         if let (Err(error), Some(_)) = (&result, self.written) {
             tracing::warn!("cannot write the guard, so a restored data folder may go unnoticed: {error}");
@@ -218,6 +251,7 @@ fn merge(network: &Network, owner: kestrel_lattice::Address, own: &[u8], others:
     record.merged = digest;
     for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, owner, bytes)) {
         record.finality = record.finality.max(other.finality);
+        record.finality_serial = record.finality_serial.max(other.finality_serial);
         if other.block > record.block {
             (record.block, receives) = (other.block, other_receives);
         }

@@ -258,3 +258,43 @@ fn receives_are_not_signed_again_if_her_key_has_gone_on_without_them() {
         mesh.assert_nobody_cheated();
     }
 }
+
+/// The backup has the newest state root, which a walker has brought. It lacks the leaves that a kiosk supplied afterwards.
+#[test]
+fn finality_under_a_root_that_the_backup_already_held_is_guarded() {
+    let (kiosk, walker, stranger) = (4, 5, 6);
+    for is_restored in [false, true] {
+        let (mut mesh, guard) = guarded("LGllGll");
+        let send = pay_stall(&mut mesh);
+        mesh.chain(&[kiosk, LEDGER, GATEWAY, STALL]);
+        mesh.within(30, |mesh| mesh.is_final(kiosk, &send));
+        mesh.wait(30);
+        mesh.cut_off(kiosk);
+        mesh.join(GATEWAY, walker);
+        let later = mesh.pay(walker, GATEWAY, 1);
+        mesh.within(30, |mesh| mesh.is_final(walker, &later));
+        mesh.cut_off(walker);
+        mesh.join(walker, OWNER);
+        mesh.within(10, |mesh| mesh[OWNER].state_root() == mesh[walker].state_root());
+        mesh.cut_off(walker);
+        assert!(mesh[OWNER].keep_all() && !mesh.is_final(OWNER, &send));
+        let backup = mesh.backup(OWNER);
+        mesh.join(kiosk, OWNER);
+        mesh.within(30, |mesh| mesh.is_final(OWNER, &send));
+        assert!(mesh[OWNER].keep_final());
+
+        if is_restored {
+            start(&mut mesh, backup, &guard);
+            mesh.join(OWNER, stranger);
+            assert_withheld(&mut mesh, &send);
+            assert!(mesh[OWNER].keep_final());
+        }
+        restart(&mut mesh, &guard);
+        mesh.join(OWNER, stranger);
+        if is_restored {
+            assert_withheld(&mut mesh, &send);
+            see_final(&mut mesh, &send);
+        }
+        mesh.within(10, |mesh| mesh[OWNER].has_compared());
+    }
+}

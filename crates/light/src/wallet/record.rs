@@ -79,6 +79,8 @@ pub enum Record {
     SignedSend(BlockId, Evidence),
     /// A disk that is lost had the owner's blocks up to this sequence number, and may have had the proofs of their payments.
     LostDisk(u32),
+    /// Counts the writes that [show finality](Record::shows_finality), so that an old copy of the log can be told from a later one.
+    FinalitySerial(u64),
 }
 
 impl Record {
@@ -123,6 +125,17 @@ impl Record {
 }
 
 impl LightWallet {
+    /// See [`Record::FinalitySerial`].
+    pub fn finality_serial(&self) -> u64 {
+        self.finality_serial
+    }
+
+    /// Raises that, and returns its record.
+    pub fn next_finality_serial(&mut self) -> Record {
+        self.finality_serial = self.finality_serial.saturating_add(1);
+        Record::FinalitySerial(self.finality_serial)
+    }
+
     /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.
     pub fn compact(&mut self, clock: &Clock, written: usize) -> Option<Vec<Record>> {
         if !self.holdings.is_overgrown(written, self.paging.arriving_heap(), &self.config) {
@@ -181,6 +194,7 @@ impl LightWallet {
         if self.is_restored {
             log.push(Record::Restored);
         }
+        log.push(Record::FinalitySerial(self.finality_serial));
         self.records.clear();
         Some(log)
     }
@@ -201,6 +215,7 @@ impl LightWallet {
             }
             Record::Confirmed(send, verdict) => self.confirmations.insert(send, verdict),
             Record::SignedSend(send, evidence) => self.confirmations.insert_signed(send, evidence),
+            Record::FinalitySerial(serial) => self.finality_serial = serial,
             Record::LostDisk(seq) => self.confirmations.lost_up_to = seq,
             Record::Memory(read_to, since) => {
                 (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
