@@ -66,6 +66,8 @@ pub(super) struct Hashed {
     pub hashes: Vec<Hash>,
     /// The entries that checkpoints name through their anchors, by checkpoint.
     named: Vec<u32>,
+    /// Where each checkpoint's begin among those, and then where the last one's end.
+    named_starts: Vec<u32>,
 }
 
 /// A segment, and how far a walk has come along it.
@@ -149,12 +151,14 @@ impl Hashed {
         let (order, index) = (Vec::with_capacity(entries), Vec::with_capacity(entries.div_ceil(INDEX_STEP)));
         let hashes = vec![Hash::default(); entries];
         let segments = Vec::with_capacity(graph.bodies.segments.len());
-        let mut this = Self { graph, segments, order, index, hashes, named: Vec::new() };
+        let mut this = Self { graph, segments, order, index, hashes, named: Vec::new(), named_starts: Vec::new() };
         this.lay_segments()?;
         this.walk()?;
         if !this.graph.anchors.is_empty() {
             this.list_named();
         }
+        let start = |index| this.named.partition_point(|entry| this.graph.anchors[*entry as usize] < index) as u32;
+        this.named_starts = (0..=this.graph.checkpoints.len() as u32).map(start).collect();
         this.segments
             .iter_mut()
             .for_each(|segment| (segment.next, segment.next_source) = (segment.start, segment.first_source));
@@ -164,6 +168,7 @@ impl Hashed {
     /// Frees what only checking needs, since the lattice is about to grow.
     pub fn shed(&mut self) {
         self.graph.accounts.iter_mut().for_each(|account| account.key = None);
+        self.graph.anchors = Vec::new();
     }
 
     /// Frees the entries that the cursors have passed. No other walk can follow.
@@ -251,9 +256,7 @@ impl Hashed {
     /// One of the bundle's checkpoints, given its number and the hash before it.
     pub fn checkpoint(&self, index: usize, (number, prev): (u64, Hash)) -> Checkpoint {
         let stub = &self.graph.checkpoints[index];
-        let anchor = |entry: &u32| self.graph.anchors[*entry as usize] as usize;
-        let first = self.named.partition_point(|entry| anchor(entry) < index);
-        let named = self.named[first..].iter().take_while(|entry| anchor(entry) == index);
+        let named = self.named[self.named_starts[index] as usize..self.named_starts[index + 1] as usize].iter();
         let targets = named.map(|entry| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
         let mut heads: Vec<BlockId> = targets.map(|target| self.id(target)).collect();
         heads.sort_unstable();
