@@ -277,6 +277,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Retired notaries passed for a quorum, and held up a new key](retired-notaries.md) |
 | | [The ledger stalled when all gateways needed it at once](stampede.md) |
 | | [A node hung up on a new ledger key's checkpoint](hang-up-on-a-new-key.md) |
+| | [A merge took more memory than a phone is allowed](heap-of-a-merge.md) |
 | | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |

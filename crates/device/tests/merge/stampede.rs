@@ -112,7 +112,12 @@ fn a_payment_that_a_slow_session_has_held_back_calls_for_no_second_session() {
     mesh.pay(1).unwrap();
     mesh.until(|mesh| mesh.now.as_secs() >= 80);
     is_stalled.set(false);
-    mesh.until(|mesh| is_settled(mesh) && mesh.now.as_secs() >= 120);
+    // As at the peak, the two digests never meet.
+    mesh.until(|mesh| {
+        _ = mesh.pay(1);
+        anchor(mesh);
+        mesh.now.as_secs() >= 95
+    });
     assert_eq!(reconciliations.take().len(), 1);
 }
 
