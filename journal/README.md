@@ -282,6 +282,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |
 | | [Two failures that had not been traced](two-failures-traced.md) |
+| | [A stall that was paid in town could not spend confirmed money at home](paid-in-town.md) |
 | | [A stall denied a sale that its guard showed to be lost](lost-batch.md) |
 | | [The guard missed finality under a root that the backup held](finality-under-a-held-root.md) |
 | | [A light wallet with 7,000 blocks stopped answering](claims-rebuilt-proofs.md) |

@@ -113,7 +113,7 @@ From D on, each node had its own share of the processor, so some of D's gain in 
 - After a restart, a logged verdict on the owner's own send made her claim it. No check of the simulation asked whom a claimed send pays, and now one does.
 - Only the whole past shows that confirmed money has lost at the ledger. A test shows that a gateway says the same of honest money, so it now withdraws both confirmations, and neither is refused.
   If no staler node could give one back, an honest traveller could not pay at home until the road opened. So her kiosk can, unless the gateway had a rival, and her advice stays Wait.
-- A traveller who has been paid in town has a receive that her kiosk cannot judge. The kiosk then confirms none of her later provisional money. That is open, and has an expected failure. It could overlook a missing source while it is behind, as it does for its owner, but would then pass checks that it now leaves unchecked.
+- A traveller who has been paid in town has a receive that her kiosk cannot judge. The kiosk then confirms none of her later provisional money. That was [fixed later](paid-in-town.md).
 - We expected packing to save two thirds. It does among a few accounts, but a stall's sources are hundreds of strangers, each with a 128-byte key and a Merkle path, and her join shrank by a sixth.
 - The tenth promise check saw honest money `outdated`. A kiosk cannot check its own payment, and its old state stopped explaining that proof's age once a gateway answered. It now goes on doing so for a claimed payment.
   The full phone's `unchecked` from 104 s on is as documented: it had a later root alone, and its roads to the certified nodes were cut. Its first, at 22 s, fits a root that overtook its checkpoint after the claim, but the record cannot prove that.

@@ -598,9 +598,8 @@ fn the_agency_s_signature_confirms_a_provisional_grant_until_it_is_proved() {
     mesh.within(60, |mesh| mesh.is_applied(STALL, &grant));
 }
 
-/// The kiosk lacks the send that she claimed in town, so it calls all her later provisional money untraced.
+/// The kiosk lacks the send that she claimed in town, and her payment does not need that money.
 #[test]
-#[should_panic(expected = "it did not happen within 120 s")]
 fn a_stall_that_was_paid_in_town_spends_confirmed_money_at_home() {
     let (mut mesh, _) = village_after_sale(HUGE);
     mesh.cut_off(KIOSK);

@@ -310,7 +310,7 @@ fn after_payment_from_another_traveller(cents: u64) -> Mesh {
 #[test]
 fn nor_does_a_payment_from_another_traveller_make_her_own_money_risky() {
     let mut mesh = after_payment_from_another_traveller(500);
-    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Passed);
 }
 
 /// She pays her neighbour, who needs that money for his own payment.
@@ -365,7 +365,7 @@ fn a_traveller_s_final_money_is_not_risky_for_where_it_came_from() {
 fn village_money_is_not_risky_because_she_has_also_received_some_in_town() {
     let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
     pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
-    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 400), Check::Unchecked);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 400), Check::Passed);
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Lag {
     }
 
     /// Whether an honest receive may well wait here for a send that is held only elsewhere.
-    pub(super) fn may_lack_sources(&self) -> bool {
+    pub fn may_lack_sources(&self) -> bool {
         self.is_behind || self.is_cut_off
     }
 
