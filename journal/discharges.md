@@ -59,6 +59,7 @@ Of 1,500 with the agency, from 2305843009377100000 and 2305843009377200000, five
 
 ## What remains
 - A cheat can sign a false discharge, or answer "No" before the tags come back. Proving that needs the stall to publish both notes, and an honest payer's wrong answer would look the same.
-  The stall counts such a loss only while her note book has both payments.
+  The stall counts such a loss only while her note book has both payments. Her own wallet now also flags the payer for that long (`two_sales_at_one_price…`).
+  A proof for others must go by [number](spare-payments.md): more signed requests at one price than paid orders. A note's signature covers its words, so those would be published too. It was not built.
 - A closed account's losers that may have been retried stay owed, count against their payees' limits, and are paid only by the agency's approval. An heir could be let discharge them.
 - Payee and amount still decide when to *ask*: the 409, and whether a loser needs its tag. They settle nothing.

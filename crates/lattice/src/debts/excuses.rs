@@ -28,6 +28,8 @@ struct Gaps {
     open: u64,
     /// Each with the send that left it, oldest first.
     filled: VecDeque<(Send, u64)>,
+    /// Those whose money was in a send to the account itself, until that is claimed. No send in between can have relied on it.
+    parked: BTreeMap<Ref, Vec<(Send, u64)>>,
 }
 
 /// The cents of a short send that gaps of each kind cover.
@@ -39,19 +41,26 @@ pub(super) struct Charge {
 
 impl Gaps {
     fn charge(&mut self, send: Send, cents: u64) -> Charge {
-        let mut lacks = cents;
-        while lacks > 0
-            && let Some((_, filled)) = self.filled.front_mut()
+        let to_filled = self.take_filled(cents).iter().map(|(_, cents)| cents).sum();
+        let to_open = self.open.min(cents - to_filled);
+        self.open -= to_open;
+        Charge { send, to_filled, to_open }
+    }
+
+    /// Takes up to so many cents of the oldest filled gaps.
+    fn take_filled(&mut self, mut cents: u64) -> Vec<(Send, u64)> {
+        let mut taken = Vec::new();
+        while cents > 0
+            && let Some((failed, filled)) = self.filled.front_mut()
         {
-            let charged = lacks.min(*filled);
-            (lacks, *filled) = (lacks - charged, *filled - charged);
+            let part = cents.min(*filled);
+            taken.push((*failed, part));
+            (cents, *filled) = (cents - part, *filled - part);
             if *filled == 0 {
                 self.filled.pop_front();
             }
         }
-        let covered = lacks.min(self.open);
-        self.open -= covered;
-        Charge { send, to_filled: cents - lacks, to_open: covered }
+        taken
     }
 }
 
@@ -79,6 +88,11 @@ impl<S: BlockStore> Debts<'_, S> {
                 (Claim::First(source), _) => self.note_claim(&mut gaps, source, lattice.moved(at)),
                 // A node that lacks the loser must not flag its victim.
                 (Claim::Unheld, _) => gaps.open = u64::MAX,
+                (Claim::Nothing, Some(send)) if send.to == account => {
+                    let unmoved = send.amount.cents() - lattice.moved(at);
+                    let taken = gaps.take_filled(unmoved.saturating_sub(self.taken_by_lien(&send)));
+                    gaps.parked.insert(at, taken);
+                }
                 (Claim::Nothing, Some(send)) => match cents(&send) {
                     0 => {}
                     cents => charges.push(gaps.charge(send, cents)),
@@ -90,6 +104,12 @@ impl<S: BlockStore> Debts<'_, S> {
     }
 
     fn note_claim(&self, gaps: &mut Gaps, source: Send, moved: u64) {
+        let mut parked = gaps.parked.remove(&source.at).unwrap_or_default();
+        // The rest come back as one, so that parking them again and again takes no quadratic time.
+        let rest: u64 = parked.drain(parked.len().min(MOST_SHRINKING)..).map(|(_, cents)| cents).sum();
+        for gap in parked.into_iter().chain([(source, rest)]).filter(|(_, cents)| *cents > 0).rev() {
+            gaps.filled.push_front(gap);
+        }
         if moved > 0 && !gaps.filled.is_empty() {
             let chain = self.repayment_chain(source);
             for (failed, cents) in gaps.filled.iter_mut().rev().take(MOST_SHRINKING) {

@@ -320,6 +320,18 @@ def forced_and_then_wiped(w):
     assert w.has(*"AC") == [20, 20]
 
 
+@case(X=10)
+def a_mule_cannot_launder_by_parking_the_money_in_a_send_to_itself(w):
+    """While the money is parked, a worthless send to the cheat is to use up the filled gap."""
+    loser = w.defraud("Z", 10)
+    w.collect(HAMLET, "Z"), w.forge(HAMLET, "Z", "receive", source=w.forge(HAMLET, "Y", "send", "Z", 999).id)
+    parked = w.forge(HAMLET, "Z", "send", "Z", 10)
+    w.forge(HAMLET, "Z", "send", "X", 10), w.forge(HAMLET, "Z", "receive", source=parked.id)
+    sale = w.forge(HAMLET, "Z", "send", "C", 10)
+    w.meet(), w.grant("X", 10), w.collect(TOWN, "X"), w.make_good(loser, False), w.meet()
+    assert [(send.id, cents) for send, cents in w.ledger.due_short("Z")] == [(sale.id, 10)]
+
+
 def force_with_a_missing_and_a_lost_source(w):
     missing = w.buy("B", HAMLET, "A", 10)
     loser = w.buy("D", HAMLET, "A", 20)

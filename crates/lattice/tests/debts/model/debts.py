@@ -260,10 +260,12 @@ class View:
 
     def charges(self, account, charge):
         """Her sends, each with the parts of `charge(send)` that filled gaps and open gaps cover."""
-        still_open, filled = 0, {}
+        still_open, filled, parked = 0, {}, {}
         for block, source in self.claims(account):
             if source:
                 moved = self.results[block.id].moved
+                for failed, cents in parked.pop(source.id, ()):
+                    filled[failed] += cents
                 for failed in filled:
                     if self.makes_good(source, failed) and BREAK != "old-gaps":
                         filled[failed] = max(0, filled[failed] - moved)
@@ -273,6 +275,11 @@ class View:
                     filled[source] = 0 if BREAK == "netting" else gap - owed
             elif block.source and block.source not in self.blocks and BREAK != "unheld-gaps":
                 still_open = rule.MOST_MONEY
+            elif block.kind == "send" and block.to == account and BREAK != "parking":
+                result = self.results[block.id]
+                parked[block.id] = list(up_to(block.amount - result.moved - result.forfeited, filled.items()))
+                for failed, cents in parked[block.id]:
+                    filled[failed] -= cents
             elif block.kind == "send" and (lacks := charge(block)):
                 for failed, cents in list(up_to(lacks, filled.items())):
                     filled[failed] -= cents

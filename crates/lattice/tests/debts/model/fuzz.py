@@ -11,6 +11,7 @@ BREAK plants one mistake, which must fail here or in cases.py:
     pool              short debts are due up to the repayments that came, less those passed on
     netting           short debts are excused by any open gap, though a filled one would cover them
     old-gaps          a filled gap still counts after she has claimed what filled it
+    parking           a filled gap stays in the account while its money is in a send to that account
     unheld-gaps       a claim of a send that is not held leaves no gap
     excuse-stand-ins  a repayment or a retry that bounces can be excused
     empty-promises    one that waits, or follows a waiting receive, clears arrears
