@@ -3,7 +3,7 @@
 **Found by** [the whole valley's run 2](whole-valley.md#sixty-reconciliations-at-once). Sixty periodic sessions began together, the ledger's thread stayed full, its heap reached 1.5 GB, and 901 saved payments never settled.
 
 `bench/stampede.py` shows the same with no phones. After a cut of all uplinks for 20 s at the peak, 35 of sixty gateways had still settled nothing five minutes later.
-Its trigger is new links and not the periodic session, and the whole valley has not been run again. So that these were that run's causes is an inference.
+Its trigger is new links and not the periodic session, and the whole valley has not been run again. So that these were that run's causes is an inference. **The stall is only partly cured:** see [what remains](#what-remains).
 
 ## Causes
 1. **The ledger took one gateway's news in each round.** A phone that lacks about as many blocks from two neighbours asks one, since they are likely the same blocks. It then tells the other to send nothing, and reconciles again.
@@ -30,8 +30,18 @@ The ledger's heap was 170 to 195 MB before the fault, and was read every 10 s.
 | 2 | Causes 1, 4 and 5, and most of 3 | `cut`, 20 s | 80 s | 460 MB |
 | 3 | The same | `cut`, 200 s | **Not in 300 s.** Fifteen gateways fell ever further behind an idle ledger, which led to cause 2. | 739 MB |
 | 4 | And cause 2, for one uplink | `cut`, 200 s | 230 s | 765 MB |
+| 5 | All five | `restart`, after a cut of 100 s | **Not in 300 s.** 52 gateways were level after 130 s, and 28 at the end. | 1,089 MB |
+| 6 | The same | `half`, 180 s | 111 s | 517 MB |
 
-In runs 3 and 4 the ledger signed little for about 20 s, two minutes after the heal, and most gateways then started another session. By the count of blocks that is when all 61 nodes close a segment of the log. It was not traced.
+Two more starts ended at once, on a mistake in the script's arguments. `crash`, `pause` and `--ledger-share` were not run, and nor were two ledger processes or a backlog of millions.
+
+## What remains
+In runs 3, 4 and 5 the ledger signed little for about 20 s, some two minutes after the fault. By the count of blocks that is when all 61 nodes close a segment of the log. It was not traced.
+Every gateway then had an overdue block, which starts a session.
+
+Run 5 did not get over that. Its ledger had about half a core, and signed a checkpoint every two seconds. At the end the median gateway was 29 s behind, and the worst 255 s.
+We infer a loop: sessions keep the ledger slow, and a slow ledger makes more blocks overdue. Its reconciliations then outlast 30 s, so the limit of twelve does not hold either.
+A gateway would have to tell a block that the ledger lacks from one that it has yet to anchor, and could then send just that block again. That was not built, and no test in CI shows the loop.
 
 ## Costs
 - Gateways that hold the same small backlog, of up to 4,096 blocks, may each upload it. Larger ones are still fetched once.
