@@ -15,6 +15,6 @@ We did not use the floor under routes, though that would give the key less power
 **Cost.** A link that is up at the closing ends, and is dialled again after 10 s. A closed key can use one link's share of a relay for worthless queries.
 Where the ledger is out of reach, it can claim a false route for a minute or two, which delays sales there. It is then ignored for five minutes, and for twice as long each time, up to an hour.
 
-**What remains.** The ledger takes no link from a closed key, so a closed gateway must be replaced.
+**What remains.** The ledger takes no link from a closed key, so a closed gateway must be replaced. A key that was enrolled beyond its kiosk's quota relays for nobody at a full node. The first version let it, which `stolen_kiosk_enrols_without_limit` caught.
 
 **Tests.** In `device/tests/closing.rs`: `a_phone_whose_only_relay_is_closed…` for both roles, `an_heir_behind_her_old_phone…`, `a_closed_relay_is_not_used_while…` and `a_closed_key_s_false_route…`. The tests of what a stolen key cannot do are unchanged.

@@ -39,7 +39,9 @@ impl<D: Disk> Device<D> {
     pub(crate) fn add_closed_link(&mut self, peer: Peer, key: PublicKey) {
         let address = key.address();
         let has_link = self.cx.closed_links.values().any(|link| link.address == address);
-        if has_link || peer.is_circuit() || !self.role.has_owner() {
+        // The thief of a kiosk's key can make any number of these.
+        let is_void = self.lattice_if_full().is_some_and(|lattice| lattice.is_beyond_quota(&address));
+        if has_link || is_void || peer.is_circuit() || !self.role.has_owner() {
             return self.dismissed.add(&mut self.cx, peer, address);
         }
         let known = self.closed_relays.keys.entry(address).or_default();

@@ -202,9 +202,9 @@ fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
     let (id, runs) = cheat.sign_pages(&cheat.open(), claims.concat());
     show_pages(&cheat, &mut cheat.wire(&stall), runs);
     println!("claims: {:?}", began.elapsed());
-    // Its proof is far longer than she keeps, so she does not list it at all.
-    assert_eq!(page(&stall, &id)["detail"], "this wallet has no such payment");
-    assert_eq!(payment(&stall, id)["detail"], "this device holds no such payment");
+    // Its proof is far longer than she keeps, so she does not list it at all. She has heard no gateway, so she denies none.
+    assert_eq!(page(&stall, &id)["code"], "looking-up");
+    assert_eq!(payment(&stall, id)["code"], "looking-up");
 
     let (signer, key) = (Cheat::new(&cluster, 13), cluster.member(13).identity.key);
     let (head, run) = signer.sign(&signer.head, vec![send(me, 1, 0)]);
