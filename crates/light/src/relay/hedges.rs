@@ -32,7 +32,8 @@ impl Hedges {
     pub fn note_sent(&mut self, clock: &Clock, asker: Option<Peer>) {
         self.0.retain(|_, pause| clock.now() < pause.until + Timer::LongestHedge.period());
         let repeats = self.0.get(&asker).map_or(0, |pause| pause.repeats + 1);
-        let until = clock.now() + Timer::Hedge.backoff(Timer::LongestHedge, repeats);
+        let first_pause = if clock.is_overloaded() { Timer::LongestHedge } else { Timer::Hedge };
+        let until = clock.now() + first_pause.backoff(Timer::LongestHedge, repeats);
         self.0.insert(asker, Pause { until, repeats });
     }
 

@@ -22,6 +22,7 @@ const MOST_HELD_BYTES: usize = 1 << 20;
 /// Its queries go by the labels that the neighbour has given them.
 pub(super) struct Link {
     pub address: Address,
+    pub told_overloaded_until: Duration,
     queue: VecDeque<(u32, Held)>,
     /// When the queue is next worth a look.
     look_at: Duration,
@@ -41,7 +42,7 @@ struct Unanswered {
 impl Link {
     pub fn new(address: Address) -> Self {
         let (queue, look_at, admitted, unanswered, held_bytes) = Default::default();
-        Self { address, queue, look_at, admitted, unanswered, held_bytes }
+        Self { address, told_overloaded_until: Duration::ZERO, queue, look_at, admitted, unanswered, held_bytes }
     }
 
     /// Queues a query, and returns those that must go to make room: the largest, and of equal ones the oldest. Otherwise some
@@ -73,6 +74,11 @@ impl Link {
         !self.queue.is_empty()
     }
 
+    /// Whether any of its queries has had no answer.
+    pub fn is_waiting(&self) -> bool {
+        self.has_queue() || !self.unanswered.is_empty()
+    }
+
     /// Whether a queued query may have its turn.
     pub fn is_due(&self, clock: &Clock) -> bool {
         self.has_queue() && clock.reached(self.look_at)
@@ -81,7 +87,7 @@ impl Link {
     /// Admits the first queued query for which the window has room, or else the first that `is_urgent`.
     pub fn admit(&mut self, clock: &Clock, is_urgent: impl Fn(&Held) -> bool) -> Option<(u32, Held)> {
         let (mut under_way, mut for_proofs) = (0, 0);
-        for query in self.unanswered.values().filter(|it| clock.now() < it.since + Timer::LostQuery.period()) {
+        for query in self.unanswered.values().filter(|it| !clock.is_query_lost(it.since, Timer::LostQuery.period())) {
             under_way += 1;
             for_proofs += usize::from(query.wants_proofs);
         }

@@ -45,8 +45,10 @@ impl LightWallet {
     }
 
     /// Whether the nearest node has been asked for that root, and lacked it. Its circuit may be broken, and the gateway has the root.
-    pub(super) fn has_asked_in_vain_for_root(&self) -> bool {
-        self.own_head.certified_root < self.own_head.awaited_root && self.own_head.root_queries > 1
+    pub(super) fn has_asked_in_vain_for_root(&self, clock: &Clock) -> bool {
+        // Under overload the root most likely waits for the same road as the gateway's answer would. Seven tries take a minute.
+        let tries = if clock.is_overloaded() { 7 } else { 1 };
+        self.own_head.certified_root < self.own_head.awaited_root && self.own_head.root_queries > tries
     }
 
     /// [`Self::has_first_verdicts`], if that node had a state root from this number on, and each of those payments is final here or was not there.

@@ -120,7 +120,7 @@ impl LightWallet {
     /// Whether a watch must go to the gateway: only that can deny a payee, and it gets whatever the nearest node has left undone.
     pub(super) fn needs_gateway(&self, clock: &Clock, due: &[BlockId], asked: &Asked) -> bool {
         !asked.payees.is_empty()
-            || self.has_asked_in_vain_for_root()
+            || self.has_asked_in_vain_for_root(clock)
             || asked.looked_up.iter().any(|send| self.lookups.is_repeating(send))
             || asked.pages.iter().any(|(purpose, _)| self.pages.is_repeating(*purpose))
             || asked.pages.iter().any(|(purpose, _)| self.backfill.is_repeating(*purpose))

@@ -1,0 +1,57 @@
+//! A relay tells those who wait for it that it is overloaded, as a SIP proxy does with "100 Trying".
+//!
+//! Behind a full road a wallet hears nothing for minutes, just as behind a liar. If each then changed its route, asked afresh and
+//! flooded, the road would stay full for good. Only a relay at the queue's head can see that answers keep coming. So that relay
+//! counts as [overloaded](Clock::is_overloaded), and so does every device whose query waits at one that is.
+//! That costs a link a few bytes in each [`Timer::OverloadNotice`], however many wait. See `journal/backpressure.md`.
+
+use std::time::Duration;
+
+use kestrel_sync::{Clock, Peer, Timer};
+
+use super::flow::Flow;
+use super::{Relay, Routers};
+use crate::{Message, Router, Way};
+
+/// So many queries that wait their turn are a congestion.
+const CROWD: usize = 16;
+
+impl Relay {
+    /// Whether a crowd of queries wait their turn on links that bring answers, or for this node to catch up.
+    pub fn is_congested(&self, clock: &Clock, mut routers: Routers) -> bool {
+        if self.open.len() < CROWD {
+            return false;
+        }
+        clock.wake_after(Timer::QueryTimeout);
+        let flows = self.open.keys().map(|label| &self.flows[label]);
+        flows.filter(|flow| waits_its_turn(clock, routers.of(flow.way), flow)).take(CROWD).count() == CROWD
+    }
+
+    /// Whether a query waits for its answer on this link. No other neighbour's overload holds this device up.
+    pub fn waits_for(&self, peer: Peer) -> bool {
+        let mut flows = self.open.keys().map(|label| &self.flows[label]);
+        flows.any(|flow| flow.unanswered().is_some() && flow.links().any(|link| link == peer))
+    }
+
+    /// A notice says how long the overload has left, so those that go round a loop do not prolong it.
+    pub(super) fn tell_of_overload(&mut self, clock: &Clock) {
+        let until = clock.overloaded_until();
+        let left = until.saturating_sub(clock.now());
+        if left < Timer::OverloadNotice.period() {
+            return;
+        }
+        for (peer, link) in self.links.iter_mut().filter(|(_, link)| link.is_waiting()) {
+            if until >= link.told_overloaded_until + Timer::OverloadNotice.period() {
+                link.told_overloaded_until = until;
+                self.out.push((*peer, Message::Overloaded { millis: left.as_millis().try_into().unwrap_or(u16::MAX) }));
+            }
+        }
+    }
+}
+
+fn waits_its_turn(clock: &Clock, router: &Router, flow: &Flow) -> bool {
+    let waited = flow.unanswered().map_or(Duration::ZERO, |unanswered| clock.now() - unanswered.since);
+    let is_held = flow.attempts.is_empty() && flow.way == Way::Shortcut;
+    let is_in_queue = flow.attempts.iter().any(|(peer, attempt)| router.is_moving(clock, *peer, attempt.sent_at));
+    waited >= Timer::QueryTimeout.period() && (is_held || is_in_queue)
+}
