@@ -10,7 +10,7 @@
 //!   to be, until time or the others' demotion undoes that. A liar that drops only some queries is not demoted.
 //! - A neighbour that has forged a report is used only if there is no other route of any kind.
 //!
-//! A device that is itself [overloaded](Clock::is_overloaded) takes no neighbour to have failed.
+//! A device that is [overloaded](Clock::is_overloaded) takes no neighbour to have failed.
 //!
 //! None of this is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
 
@@ -114,7 +114,10 @@ impl Penalties {
     pub fn give_up_failures(&mut self, clock: &Clock) -> Vec<(Address, Duration)> {
         let mut given_up = Vec::new();
         for (address, failure) in &mut self.failures {
-            if failure.stage == Stage::Grace && clock.reached(failure.given_up_at) {
+            if failure.stage == Stage::Grace && clock.is_overloaded() {
+                // Word of an overload may come only after the first answer is overdue.
+                failure.stage = Stage::Over;
+            } else if failure.stage == Stage::Grace && clock.reached(failure.given_up_at) {
                 failure.stage = Stage::GivenUp;
                 self.has_changed = true;
                 given_up.push((*address, failure.at));

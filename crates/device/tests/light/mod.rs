@@ -3,6 +3,7 @@
 mod advice;
 mod agreed_losers;
 mod answers;
+mod backpressure;
 mod behind;
 mod beyond_limits;
 mod catching_up;

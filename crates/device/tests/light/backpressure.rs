@@ -1,0 +1,130 @@
+//! A crowd behind a full road recovers by itself. A narrow road stands for many phones.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_light::Message as Light;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const FIRST: usize = 2;
+/// The bytes a second that the road has for each wallet. A real trunk has about 8.
+const ROAD_SHARE: u32 = 4;
+
+/// What has crossed the road, and how many routes were announced anywhere.
+#[derive(Debug, Default)]
+struct Tally {
+    queries: usize,
+    floods: usize,
+    routes: usize,
+}
+
+/// A ring of wallets with some chords, and one road to the gateway.
+fn crowd(size: usize) -> (Mesh, Range<usize>) {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(size)));
+    mesh.has_lanes = true;
+    mesh.join(LEDGER, GATEWAY);
+    (mesh, FIRST..FIRST + size)
+}
+
+fn link_up(mesh: &mut Mesh, wallets: &Range<usize>) {
+    let further = |wallet: usize, steps: usize| FIRST + (wallet - FIRST + steps) % wallets.len();
+    wallets.clone().for_each(|wallet| mesh.chain(&[further(wallet, 1), wallet, further(wallet, 7)]));
+    mesh.join(GATEWAY, FIRST);
+}
+
+fn tally(mesh: &mut Mesh) -> Rc<RefCell<Tally>> {
+    let tally = Rc::<RefCell<Tally>>::default();
+    let shared = tally.clone();
+    mesh.on_send = Box::new(move |from, to, message, _| {
+        let (tally, is_on_road) = (&mut *shared.borrow_mut(), (from, to) == (FIRST, GATEWAY));
+        match message {
+            Message::Light(Light::Query { .. }) if is_on_road => tally.queries += 1,
+            Message::Light(Light::FloodedQuery(_)) if is_on_road => tally.floods += 1,
+            Message::Light(Light::Route(_)) => tally.routes += 1,
+            _ => {}
+        }
+    });
+    tally
+}
+
+/// Restarts a crowd, all of whom must be able to sign within five minutes.
+fn restart_crowd(size: usize, road_share: u32, restart: fn(&mut Mesh, usize)) -> Tally {
+    let (mut mesh, wallets) = crowd(size);
+    wallets.clone().for_each(|wallet| restart(&mut mesh, wallet));
+    mesh.limit_rate(GATEWAY, FIRST, road_share * size as u32);
+    let tally = tally(&mut mesh);
+    link_up(&mut mesh, &wallets);
+    mesh.wait(5);
+    tally.borrow_mut().routes = 0;
+    mesh.within(295, |mesh| wallets.clone().all(|wallet| mesh[wallet].may_sign()));
+    tally.take()
+}
+
+fn restart_behind_narrow_road(size: usize, road_share: u32, restart: fn(&mut Mesh, usize)) {
+    let (wide, narrow) = (restart_crowd(size, 1000, restart), restart_crowd(size, road_share, restart));
+    println!("{narrow:?} against {wide:?}");
+    assert!(narrow.queries <= wide.queries + size * 3 / 2, "{narrow:?} against {wide:?}");
+    assert!(narrow.floods == 0 && narrow.routes < size, "{narrow:?}");
+}
+
+#[test]
+fn a_crowd_recovers_from_a_power_cut_and_each_wallet_costs_the_road_no_more_as_it_doubles() {
+    for size in [75, 150] {
+        restart_behind_narrow_road(size, ROAD_SHARE, Mesh::cut_power);
+    }
+}
+
+#[test]
+fn a_crowd_with_empty_disks_joins_behind_a_narrow_road() {
+    restart_behind_narrow_road(100, 2 * ROAD_SHARE, Mesh::lose_disk);
+}
+
+#[test]
+fn a_crowd_that_all_pay_at_once_settles_and_its_road_falls_quiet() {
+    let (mut mesh, wallets) = crowd(100);
+    link_up(&mut mesh, &wallets);
+    mesh.wait(60);
+    let payee = |payer: usize| FIRST + (payer - FIRST + 1) % wallets.len();
+    mesh.limit_rate(GATEWAY, FIRST, 8 * ROAD_SHARE * wallets.len() as u32);
+    let tally = tally(&mut mesh);
+    let sends = Vec::from_iter(wallets.clone().map(|payer| (payer, mesh.pay(payer, payee(payer), 5))));
+    let t = mesh.now;
+    mesh.within(300, |mesh| {
+        sends.iter().all(|(payer, send)| mesh.is_final(*payer, send) && mesh.is_final(payee(*payer), send))
+    });
+    println!("{:?} {tally:?}", mesh.now - t);
+    assert_eq!(tally.take().floods, 0);
+    mesh.wait(120);
+    let send = mesh.pay(FIRST, payee(FIRST), 5);
+    mesh.within(15, |mesh| mesh.is_final(payee(FIRST), &send));
+}
+
+/// A relay that drops every query, and says that it is overloaded with each message that it does send.
+fn plead_overload(mesh: &mut Mesh, liar: usize) {
+    let plea = Message::Light(Light::Overloaded { millis: u16::MAX });
+    for [one, other] in mesh.links().into_iter().filter(|ends| ends.contains(&liar)) {
+        let (victim, link) = (one + other - liar, mesh.link_between(one, other));
+        let now = mesh.uptime(victim);
+        mesh[victim].receive(link, &plea.encode(), now);
+    }
+}
+
+#[test]
+fn a_liar_who_pleads_overload_is_outrun_and_loses_the_route() {
+    let (mut mesh, liar, payer) = (Mesh::new("LGllll"), 2, 5);
+    mesh.chain(&[LEDGER, GATEWAY, liar, payer, 4, 3, GATEWAY]);
+    mesh.wait(60);
+    mesh.meddle(move |_, to, message| match message {
+        Message::Light(Light::Query { .. } | Light::Supply(..)) | Message::Expedited(_) if to == liar => Vec::new(),
+        _ => vec![message],
+    });
+    let send = mesh.pay(payer, liar, 5);
+    mesh.within(40, |mesh| {
+        plead_overload(mesh, liar);
+        mesh.is_final(payer, &send) && !mesh[payer].route().unwrap().passes(&mesh.address(liar))
+    });
+}
