@@ -123,7 +123,7 @@ fn a_liar_who_pleads_overload_is_outrun_and_loses_the_route() {
         _ => vec![message],
     });
     let send = mesh.pay(payer, liar, 5);
-    mesh.within(40, |mesh| {
+    mesh.within(60, |mesh| {
         plead_overload(mesh, liar);
         mesh.is_final(payer, &send) && !mesh[payer].route().unwrap().passes(&mesh.address(liar))
     });

@@ -49,7 +49,7 @@ impl Backoff {
             _ => now,
         };
         let mut excess = crowd.askers.saturating_sub(FEW);
-        if crowd.hears_ledger {
+        if crowd.hears_ledger || crowd.is_busy {
             excess += crowd.askers.saturating_sub(MANY) * WEIGHT_IN_REACH;
         }
         let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * excess as u32;
@@ -57,8 +57,8 @@ impl Backoff {
         if is_large_mesh {
             window += TIME_A_LINK * u32::from(crowd.links - NEAR);
         }
-        // The owner cannot sign meanwhile.
-        if purpose == Purpose::Head {
+        // The owner cannot sign meanwhile. But in a busy mesh, a cap would make all who wait flood in the end.
+        if purpose == Purpose::Head && !crowd.is_busy {
             window = window.min(Timer::LongestHeadBackoff.period());
         }
         let mut share = f64::from(u16::from_le_bytes([draw[0], draw[1]])) / f64::from(1 << 16);

@@ -87,7 +87,7 @@ impl Link {
     /// Admits the first queued query for which the window has room, or else the first that `is_urgent`.
     pub fn admit(&mut self, clock: &Clock, is_urgent: impl Fn(&Held) -> bool) -> Option<(u32, Held)> {
         let (mut under_way, mut for_proofs) = (0, 0);
-        for query in self.unanswered.values().filter(|it| !clock.is_query_lost(it.since, Timer::LostQuery.period())) {
+        for query in self.unanswered.values().filter(|it| clock.now() < it.since + Timer::LostQuery.period()) {
             under_way += 1;
             for_proofs += usize::from(query.wants_proofs);
         }
