@@ -66,7 +66,6 @@ fn restart_crowd(size: usize, road_share: u32, restart: fn(&mut Mesh, usize)) ->
 
 fn restart_behind_narrow_road(size: usize, road_share: u32, restart: fn(&mut Mesh, usize)) {
     let (wide, narrow) = (restart_crowd(size, 1000, restart), restart_crowd(size, road_share, restart));
-    println!("{narrow:?} against {wide:?}");
     assert!(narrow.queries <= wide.queries + size * 3 / 2, "{narrow:?} against {wide:?}");
     assert!(narrow.floods == 0 && narrow.routes < size, "{narrow:?}");
 }
@@ -92,11 +91,9 @@ fn a_crowd_that_all_pay_at_once_settles_and_its_road_falls_quiet() {
     mesh.limit_rate(GATEWAY, FIRST, 8 * ROAD_SHARE * wallets.len() as u32);
     let tally = tally(&mut mesh);
     let sends = Vec::from_iter(wallets.clone().map(|payer| (payer, mesh.pay(payer, payee(payer), 5))));
-    let t = mesh.now;
     mesh.within(300, |mesh| {
         sends.iter().all(|(payer, send)| mesh.is_final(*payer, send) && mesh.is_final(payee(*payer), send))
     });
-    println!("{:?} {tally:?}", mesh.now - t);
     assert_eq!(tally.take().floods, 0);
     mesh.wait(120);
     let send = mesh.pay(FIRST, payee(FIRST), 5);

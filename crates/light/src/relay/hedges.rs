@@ -2,7 +2,8 @@
 //!
 //! Under congestion every query is overdue at every relay, and to hedge them all would flood the mesh. So each hedge doubles
 //! the pause before the next, until one proves useful. Each neighbour's queries have their own pause, as have the device's
-//! own, so that one neighbour cannot keep another's from being hedged.
+//! own, so that one neighbour cannot keep another's from being hedged. Under overload all neighbours share one, since each hedge
+//! makes this device an asker at all of them, and they would pass it on in turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,11 +22,14 @@ struct Pause {
 
 impl Hedges {
     pub fn is_allowed(&self, clock: &Clock, asker: Option<Peer>) -> bool {
-        self.0.get(&asker).is_none_or(|pause| pause.until <= clock.now())
+        self.allowed_at(clock, asker).is_none_or(|at| at <= clock.now())
     }
 
     /// When the asker's pause ends.
-    pub fn allowed_at(&self, asker: Option<Peer>) -> Option<Duration> {
+    pub fn allowed_at(&self, clock: &Clock, asker: Option<Peer>) -> Option<Duration> {
+        if asker.is_some() && clock.is_overloaded() {
+            return self.0.iter().filter(|(asker, _)| asker.is_some()).map(|(_, pause)| pause.until).max();
+        }
         Some(self.0.get(&asker)?.until)
     }
 
