@@ -237,7 +237,7 @@ impl Floor {
         let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
         let crowd = Crowd {
             askers: crowd,
-            is_busy: clock.is_overloaded() || self.is_losing_ledger(clock),
+            is_busy: clock.was_overloaded() || self.is_losing_ledger(clock),
             hears_ledger: self.heartbeats.is_live(),
             links: self.distances().ledger.unwrap_or(0),
         };

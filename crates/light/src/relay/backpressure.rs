@@ -13,18 +13,29 @@ use super::flow::Flow;
 use super::{Relay, Routers};
 use crate::{Message, Router, Way};
 
-/// So many queries that wait their turn are a congestion.
+/// So many slow queries are a congestion, if they wait on links that bring answers, or for this node to catch up.
 const CROWD: usize = 16;
+/// So many are one even if no answer comes. A gateway stalls for a while under load, and their floods would prolong that.
+const LARGE_CROWD: usize = 128;
 
 impl Relay {
-    /// Whether a crowd of queries wait their turn on links that bring answers, or for this node to catch up.
+    /// Whether a crowd of queries wait their turn here.
     pub fn is_congested(&self, clock: &Clock, mut routers: Routers) -> bool {
         if self.open.len() < CROWD {
             return false;
         }
         clock.wake_after(Timer::QueryTimeout);
-        let flows = self.open.keys().map(|label| &self.flows[label]);
-        flows.filter(|flow| waits_its_turn(clock, routers.of(flow.way), flow)).take(CROWD).count() == CROWD
+        let (mut slow, mut in_queues) = (0, 0);
+        for flow in self.open.keys().map(|label| &self.flows[label]) {
+            if flow.unanswered().is_some_and(|it| clock.now() >= it.since + Timer::QueryTimeout.period()) {
+                slow += 1;
+                in_queues += usize::from(is_in_queue(clock, routers.of(flow.way), flow));
+            }
+            if slow == LARGE_CROWD || in_queues == CROWD {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether a query waits for its answer on this link. No other neighbour's overload holds this device up.
@@ -49,9 +60,7 @@ impl Relay {
     }
 }
 
-fn waits_its_turn(clock: &Clock, router: &Router, flow: &Flow) -> bool {
-    let waited = flow.unanswered().map_or(Duration::ZERO, |unanswered| clock.now() - unanswered.since);
+fn is_in_queue(clock: &Clock, router: &Router, flow: &Flow) -> bool {
     let is_held = flow.attempts.is_empty() && flow.way == Way::Shortcut;
-    let is_in_queue = flow.attempts.iter().any(|(peer, attempt)| router.is_moving(clock, *peer, attempt.sent_at));
-    waited >= Timer::QueryTimeout.period() && (is_held || is_in_queue)
+    is_held || flow.links().any(|peer| router.brings_answers(clock, peer))
 }

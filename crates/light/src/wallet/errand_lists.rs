@@ -234,7 +234,8 @@ impl Lists {
 
     /// The list for a link, if it has changed and may go now.
     fn take_due(&mut self, clock: &Clock, peer: Peer, neighbour: Address) -> Option<Vec<Errand>> {
-        if self.sent.get(&peer).is_some_and(|sent| !sent.is_stale || !clock.reached(sent.next_at)) {
+        let delay = if self.kind == ErrandKind::Payments { clock.overload_delay() } else { Duration::ZERO };
+        if self.sent.get(&peer).is_some_and(|sent| !sent.is_stale || !clock.reached(sent.next_at + delay)) {
             return None;
         }
         if self.sent_to.left(clock.now(), &neighbour) == 0 {
