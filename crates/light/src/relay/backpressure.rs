@@ -5,15 +5,13 @@
 //! counts as [overloaded](Clock::is_overloaded), and so does every device whose query waits at one that is.
 //! That costs a link a few bytes in each [`Timer::OverloadNotice`], however many wait. See `journal/backpressure.md`.
 
-use std::time::Duration;
-
 use kestrel_sync::{Clock, Peer, Timer};
 
 use super::flow::Flow;
 use super::{Relay, Routers};
 use crate::{Message, Router, Way};
 
-/// So many slow queries are a congestion, if they wait on links that bring answers, or for this node to catch up.
+/// So many slow queries are a congestion, if they wait on links that answer earlier ones, or for this node to catch up.
 const CROWD: usize = 16;
 /// So many are one even if no answer comes. A gateway stalls for a while under load, and their floods would prolong that.
 const LARGE_CROWD: usize = 128;
@@ -62,5 +60,5 @@ impl Relay {
 
 fn is_in_queue(clock: &Clock, router: &Router, flow: &Flow) -> bool {
     let is_held = flow.attempts.is_empty() && flow.way == Way::Shortcut;
-    is_held || flow.links().any(|peer| router.brings_answers(clock, peer))
+    is_held || flow.attempts.iter().any(|(peer, attempt)| router.is_moving(clock, *peer, attempt.sent_at))
 }
