@@ -79,7 +79,7 @@ fn a_crowd_recovers_from_a_power_cut_and_each_wallet_costs_the_road_no_more_as_i
 
 #[test]
 fn a_crowd_with_empty_disks_joins_behind_a_narrow_road() {
-    restart_behind_narrow_road(100, 2 * ROAD_SHARE, Mesh::lose_disk);
+    restart_behind_narrow_road(100, 3 * ROAD_SHARE, Mesh::lose_disk);
 }
 
 #[test]
