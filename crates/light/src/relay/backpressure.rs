@@ -5,13 +5,15 @@
 //! counts as [overloaded](Clock::is_overloaded), and so does every device whose query waits at one that is.
 //! That costs a link a few bytes in each [`Timer::OverloadNotice`], however many wait. See `journal/backpressure.md`.
 
+use std::collections::BTreeSet;
+
 use kestrel_sync::{Clock, Peer, Timer};
 
 use super::flow::Flow;
 use super::{Relay, Routers};
 use crate::{Message, Router, Way};
 
-/// So many slow queries are a congestion, if they wait on links that answer earlier ones, or for this node to catch up.
+/// The slow queries of so many owners are a congestion, if they wait on links that answer earlier ones, or for this node to catch up.
 const CROWD: usize = 16;
 /// So many are one even if no answer comes. A gateway stalls for a while under load, and their floods would prolong that.
 const LARGE_CROWD: usize = 128;
@@ -23,13 +25,18 @@ impl Relay {
             return false;
         }
         clock.wake_after(Timer::QueryTimeout);
-        let (mut slow, mut in_queues) = (0, 0);
+        let (mut slow, mut in_queues) = (BTreeSet::new(), BTreeSet::new());
         for flow in self.open.keys().map(|label| &self.flows[label]) {
-            if flow.unanswered().is_some_and(|it| clock.now() >= it.since + Timer::QueryTimeout.period()) {
-                slow += 1;
-                in_queues += usize::from(is_in_queue(clock, routers.of(flow.way), flow));
+            let Some(unanswered) = flow.unanswered() else { continue };
+            if clock.now() < unanswered.since + Timer::QueryTimeout.period() {
+                continue;
             }
-            if slow == LARGE_CROWD || in_queues == CROWD {
+            let owner = unanswered.held.query.question.asker;
+            slow.insert(owner);
+            if is_in_queue(clock, routers.of(flow.way), flow) {
+                in_queues.insert(owner);
+            }
+            if slow.len() == LARGE_CROWD || in_queues.len() == CROWD {
                 return true;
             }
         }
