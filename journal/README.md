@@ -124,6 +124,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [repaid-at-the-stall](repaid-at-the-stall.md) | A withheld repayment ends no loss and no sale, a recovered part counts, and the checkers judge discharges. |
 | | [sale-of-unknown-size](sale-of-unknown-size.md) | A receive that has come back without its send makes new provisional payments Risky. |
 | | [retry-without-its-payer](retry-without-its-payer.md) | A payee can tell a retry by a seal, while its payer is away. |
+| | [races-with-the-tags](races-with-the-tags.md) | A late "No" is taken, and a stall leaves a retry to a payer who is back. |
 | | [parked-money](parked-money.md) | A send to oneself no longer launders a purchase. |
 | | [spare-payments](spare-payments.md) | A repayment of the retried loser counts for the other purchase at its price. |
 | | [standing-without-blocks](standing-without-blocks.md) | A cut-off full node tells the standing that it holds. |

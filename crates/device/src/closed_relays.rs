@@ -47,7 +47,7 @@ impl<D: Disk> Device<D> {
         let known = self.closed_relays.keys.entry(address).or_default();
         (known.route, known.is_told) = (None, false);
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
-        self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key) });
+        self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
         self.standings.gossip.link_up(peer, address, self.cx.identity.address());
         self.cx.router.link_up(peer, address);
         self.cx.relay.link_up(peer, address);

@@ -387,6 +387,19 @@ fn a_yes_that_the_tags_have_overtaken_pays_nothing() {
     }
 }
 
+#[test]
+fn a_no_that_the_tags_have_overtaken_is_taken_and_frees_no_other_purchase() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let sends = lose_three_and_retry(&mut mesh, 1);
+        give_tags_back(&mut mesh, &sends);
+        assert_eq!(mesh[PAYER].decline_debt(&sends[0]), Ok(()), "{kinds}");
+        assert_eq!(mesh[PAYER].decline_debt(&sends[1]), Err(Refusal::NothingOwed), "{kinds}");
+        mesh.wait(30);
+        assert_eq!(settled(&mesh)[1], BALANCE + 300, "{kinds}");
+    }
+}
+
 /// The retry is paid with the supplier's money, whose own restore then rejects that.
 #[test]
 fn a_loser_is_owed_as_far_as_its_retry_has_bounced() {
@@ -427,6 +440,28 @@ fn lost_without_the_payer(mesh: &mut Mesh, is_retry: bool) -> u64 {
 fn a_retry_is_no_loss_though_its_payer_never_comes_back() {
     for (kinds, (is_retry, lost)) in KINDS.into_iter().flat_map(|it| [(it, (true, 0)), (it, (false, PRICE))]) {
         assert_eq!(lost_without_the_payer(&mut Mesh::new(kinds), is_retry), lost, "{kinds}");
+    }
+}
+
+/// Otherwise her page would show nothing lost, and still call his next payment risky.
+#[test]
+fn a_stall_leaves_a_retry_to_a_payer_who_is_back_with_the_road() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        pay_on_both_branches(&mut mesh, PRICE, true);
+        mesh.cut_off(PAYER);
+        mesh.meddle(|_, to, it| if to == PAYER && matches!(it, Message::Tags(_)) { Vec::new() } else { vec![it] });
+        mesh.join(GATEWAY, STALL);
+        for second in 0..90 {
+            if second == 20 {
+                mesh.chain(&[GATEWAY, PAYER, STALL]);
+            }
+            mesh.wait(1);
+            lost_by_stall(&mut mesh);
+        }
+        assert_eq!((lost_by_stall(&mut mesh), arrears(&mesh, PAYER)), (PRICE, PRICE), "{kinds}");
+        mesh.cut_off(PAYER);
+        mesh.within(10, |mesh| lost_by_stall(mesh) == 0);
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kestrel_lattice::BlockId;
 use kestrel_store::Disk;
-use kestrel_sync::Peer;
+use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::order_tag::{OrderTag, ShortHash};
 
 use super::{RELAYS, links};
@@ -44,6 +44,8 @@ impl<D: Disk> Device<D> {
                 wanted.push((loser, seal));
             }
         }
+        // A payer who is here discharges the loser herself, and that ends the loss and her arrears together.
+        wanted.retain(|(loser, _)| self.cx.neighbours.values().all(|it| it.address != loser.account));
         let wanted = Vec::from_iter(wanted.into_iter().filter(|(loser, _)| !retried.contains(loser)).map(|it| it.1));
         if wanted != self.order_tags.seals.wanted {
             (self.order_tags.seals, self.sleep.has_news) = (SealSearch { wanted, asked: BTreeSet::new() }, true);
@@ -61,7 +63,9 @@ impl<D: Disk> Device<D> {
         if seals.wanted.is_empty() {
             return;
         }
-        let asked = std::mem::replace(&mut seals.asked, links(cx));
+        let mut due = links(cx);
+        due.retain(|peer| cx.clock.expired(Timer::SealSearch, cx.neighbours[peer].linked_at));
+        let asked = std::mem::replace(&mut seals.asked, due);
         if seals.asked.is_subset(&asked) {
             return;
         }

@@ -173,9 +173,11 @@ impl Owner {
         }
     }
 
-    /// The entry for her word that she owes nothing for a lost send that she was asked about.
+    /// The entry for her word that she owes nothing for a lost send that she was asked about. The tags may have said
+    /// the same meanwhile.
     pub fn decline(&self, send: &BlockId) -> Result<LogEntry, Refusal> {
-        if self.debts.liabilities.list.iter().any(|debt| debt.send == *send && debt.is_question()) {
+        let is_asked = self.debts.liabilities.list.iter().any(|debt| debt.send == *send && debt.is_question());
+        if is_asked || self.retries.review.retried.contains(send) {
             Ok(LogEntry::Declined(*send))
         } else {
             Err(Refusal::NothingOwed)
