@@ -1,6 +1,6 @@
 # Why a collapsed catchment stays collapsed
 
-A catchment of 6,667 phones [does not recover](whole-catchment.md) from a cold start or a power cut. This is the start of a trace. **Nothing is fixed, and no cure has been tried.**
+A catchment of 6,667 phones [does not recover](whole-catchment.md) from a cold start or a power cut. This is the first trace, from before [the cure](backpressure.md).
 
 220 phones on narrow roads also stay stuck, with half of their processor time idle. The same kinds of message fill the links as at full size. That it is the same collapse is not shown.
 
