@@ -232,9 +232,8 @@ fn a_wallet_that_forgot_hears_the_one_neighbour_that_knows_better() {
 fn the_check_sees_a_real_loss() {
     let scratch = tempfile::tempdir().unwrap();
     let scenario = scratch.path().join("both.toml");
-    let cut = "[[fault]]\nat = 0\ndo = 'cut'\ntarget = 'valley-2'\nfor = 6";
-    let wipe = "[[fault]]\nat = 5\ndo = 'wipe'\ntarget = 'valley-2'\nfor = 2";
-    std::fs::write(&scenario, format!("seconds = 6\n[topology]\nphones = 4\ngateways = 1\n{cut}\n{wipe}")).unwrap();
+    let fault = "[[fault]]\nat = 0\ndo = 'lose-both'\ntarget = 'valley-2'\npick = 1";
+    std::fs::write(&scenario, format!("seconds = 6\n[topology]\nphones = 4\ngateways = 1\n{fault}")).unwrap();
     let output = sim(&[]).arg(scenario).arg("--out").arg(scratch.path().join("out")).output().unwrap();
     assert!(!output.status.success() && text(&output).contains("BROKEN  A saved payment"), "{}", text(&output));
 }

@@ -125,6 +125,7 @@ pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
         Action::Cut => "cut off",
         Action::LoseSender => "loses its disk right after \"saved\"",
         Action::LoseWitness => "loses its witness's disk right after \"saved\"",
+        Action::LoseBoth => "loses its disk and its witness's right after \"saved\"",
         Action::ReturnInHaste => "is wiped, and returns to neighbours of whom one knows better",
         Action::RollBackInHaste => "is rolled back, and returns to neighbours of whom one knows better",
         Action::PayAlone => "pays alone",
@@ -183,6 +184,7 @@ pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Resul
         }
         Action::LoseSender => return mesh.lose_after_saved(node, true).await,
         Action::LoseWitness => return mesh.lose_after_saved(node, false).await,
+        Action::LoseBoth => return mesh.lose_both_after_saved(node).await,
         Action::ReturnInHaste => return mesh.return_in_haste(node, fault.lasts, None).await,
         Action::RollBackInHaste => {
             let old = block_in_place(|| mesh.back_up(node, disk))?;

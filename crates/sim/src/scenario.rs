@@ -319,6 +319,8 @@ pub enum Action {
     LoseSender,
     /// The same, but destroy the witness's disk.
     LoseWitness,
+    /// The same, but destroy both disks, which no payment outlives.
+    LoseBoth,
     /// Leave a phone with one neighbour and pay; then wipe it, and at once let it meet all, of whom one knows better.
     ReturnInHaste,
     /// The same, but with the disk that it had before the cut.

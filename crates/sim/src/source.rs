@@ -155,6 +155,7 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
         Action::LoseSender
         | Action::Restore
         | Action::LoseWitness
+        | Action::LoseBoth
         | Action::ReturnInHaste
         | Action::RollBackInHaste
         | Action::PayAlone => {

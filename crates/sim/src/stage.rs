@@ -148,6 +148,16 @@ impl Mesh {
         outcome.map(drop)
     }
 
+    /// The same, but destroys both disks while the two are still cut off. The check must report that payment as lost.
+    pub(crate) async fn lose_both_after_saved(&self, sender: usize) -> Result<()> {
+        let both = [sender, self.honest_neighbour(sender)?];
+        let cut = self.cut_off(&both);
+        self.pay_saved(sender, both[1], 4242).await?;
+        block_in_place(|| both.iter().try_for_each(|&node| self.replace_disk(node, Disk::Main, None)))?;
+        self.heal(cut);
+        block_in_place(|| both.iter().try_for_each(|&node| self.restart(node)))
+    }
+
     /// Leaves a phone with one witness for these seconds, pays, gives it an empty or old disk, heals all and pays again.
     ///
     /// Every neighbour is in reach, and only the witness knows of the first payment. To believe another is to fork.
