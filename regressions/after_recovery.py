@@ -146,8 +146,19 @@ def refused_bank_file_freezes_a_wrong_account(binary: Path, trigger: bool) -> tu
 
 @case
 def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """An office's own file has two accounts of one household, and the second is left out. The agency's node restarts,
-    with the trigger on an empty disk. The same file is paid again, before and after the second kiosk's list."""
+    """The books are lost, and only the duplicate's list comes again."""
+    return pay_again_after_one_list(binary, trigger, is_paid_list=False)
+
+
+@case
+def so_does_it_after_only_the_paid_accounts_list(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The books are lost, and only the paid account's list comes again."""
+    return pay_again_after_one_list(binary, trigger, is_paid_list=True)
+
+
+def pay_again_after_one_list(binary: Path, trigger: bool, is_paid_list: bool) -> tuple[bool, str]:
+    """An office's own file has two accounts of one household, and one is left out. The agency's node restarts,
+    with the trigger on an empty disk. The same file is paid again, before and after one kiosk's list."""
     with Programme(binary) as office:
         office.kiosk("far")
         first = register(office, "a", id_number="12345678")
@@ -158,9 +169,13 @@ def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> 
         file = f"address,cents\n{first},5000\n{second},5000\n"
         office.grants(file, "May food", "--pay", "--skip-faults")
         need(lambda: len(done(office, "GET export/statement.csv").rows()) == 1, "one final grant")
+        is_far = second in str(done(office, "GET export/statement.csv").rows())
         restart_agency(office, loses_disk=trigger)
         office.grants(file, "May food", "--pay", "--skip-faults")
-        carry_list(office, "far")
+        if is_far == is_paid_list:
+            carry_list(office, "far")
+        else:
+            carry_list(office)
         again = office.grants(file, "May food", "--pay", "--skip-faults")
         grants = poll(lambda: len(done(office, "GET export/statement.csv").rows()), lambda it: it > 1, 20)
         return grants == 1, f"the household has {grants} grants: {again.stdout}{again.stderr}"

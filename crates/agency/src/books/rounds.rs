@@ -169,13 +169,29 @@ impl Books {
         if !needs_register && !self.db.prepare("SELECT 1 FROM households")?.exists([])? {
             return Ok(false);
         }
+        self.lack_round_of_any(programme, self.unregistered(paid)?)
+    }
+
+    /// Whether the books have lost a round that paid these accounts, and the register lacks one of the `listed` ones. That may be
+    /// a duplicate that the round left out, and whose kiosk's list has yet to come again.
+    pub fn may_have_lost_duplicate(&self, programme: &Name, paid: &[Address], listed: Vec<Address>) -> Result<bool> {
+        let _reading = self.one_moment()?;
+        Ok(self.lack_round_of_any(programme, paid.iter().map(|it| it.0).collect())?
+            && !self.unregistered(listed)?.is_empty())
+    }
+
+    fn unregistered(&self, accounts: Vec<Address>) -> Result<BTreeSet<[u8; 32]>> {
         let mut is_registered = self.db.prepare("SELECT 1 FROM households WHERE address = ?")?;
         let mut strangers = BTreeSet::new();
-        for payee in paid {
-            if !is_registered.exists([payee.to_string()])? {
-                strangers.insert(payee.0);
+        for account in accounts {
+            if !is_registered.exists([account.to_string()])? {
+                strangers.insert(account.0);
             }
         }
+        Ok(strangers)
+    }
+
+    fn lack_round_of_any(&self, programme: &Name, mut strangers: BTreeSet<[u8; 32]>) -> Result<bool> {
         if strangers.is_empty() {
             return Ok(false);
         }

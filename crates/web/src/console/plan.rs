@@ -159,7 +159,14 @@ impl Judge {
         });
         let (paid, was_screened) = on_chain.await??;
         let needs_register = is_from_register || was_screened;
-        console.office.books(move |books, _| books.have_lost_any(&programme, paid, needs_register)).await
+        let listed = Vec::from_iter(self.grants.iter().map(|grant| grant.to));
+        let has_lost = console.office.books(move |books, _| {
+            if was_screened && books.may_have_lost_duplicate(&programme, &paid, listed)? {
+                return Ok(true);
+            }
+            books.have_lost_any(&programme, paid, needs_register)
+        });
+        has_lost.await
     }
 
     /// The next rows, each with what `read` makes of its outcome.
