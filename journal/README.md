@@ -338,6 +338,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A retry without the PIN did not resend a lost note](retry-without-the-pin.md) |
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
 | | [A full road looked like a liar](backpressure.md) |
+| | [What was found beside the fixes](finds-beside-the-fixes.md) |
 | | [The promises at 3118440a](promise-check-12.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |

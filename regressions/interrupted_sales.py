@@ -55,6 +55,10 @@ def full_stall_accepts_again_what_it_knows_it_has_claimed(binary: Path, trigger:
         old = sell_and_restart(mesh, s, 9_000)
         scanned = scan(stall, payer, old)[1]
         entry = stall.advice(old)
+        if not entry:
+            # A restored wallet may say that it does not know. It may not deny the sale.
+            status, refusal = stall.ask(f"history/{old}")
+            return status == 503, f"the sale gets {status}: {refusal}"
         seen = f"was_known is {scanned['was_known']}, counted_for {entry['counted_for']}, and the advice {told(entry)}"
         return entry["advice"] != "accept" or bool(entry["counted_for"]), seen
 
