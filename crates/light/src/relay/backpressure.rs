@@ -19,13 +19,12 @@ const CROWD: usize = 16;
 const LARGE_CROWD: usize = 128;
 
 impl Relay {
-    /// Whether a crowd of queries wait their turn here. That takes a look at each, so it says no until the next look is due.
-    pub fn finds_congestion(&mut self, clock: &Clock, mut routers: Routers) -> bool {
-        if self.open.len() < CROWD || !clock.reached(self.next_count_at) {
+    /// Whether a crowd of queries wait their turn here.
+    pub fn is_congested(&self, clock: &Clock, mut routers: Routers) -> bool {
+        if self.open.len() < CROWD {
             return false;
         }
-        self.next_count_at = clock.now() + Timer::Retry.period();
-        clock.wake_by(self.next_count_at);
+        clock.wake_after(Timer::QueryTimeout);
         let (mut slow, mut in_queues) = (BTreeSet::new(), BTreeSet::new());
         for flow in self.open.keys().map(|label| &self.flows[label]) {
             let Some(unanswered) = flow.unanswered() else { continue };
