@@ -40,7 +40,7 @@ The phones had priority over other work, and not the idle class. Runs of 2,400 h
 | 5 | 6,667 | Shared hedges | **Collapsed.** 191 floods came from wallets that did not count as overloaded. | | |
 | 6 | 6,667 | Stalled crowds count, and floods wait out gaps | 68, 187 s. No miss. | 20, 57 s. No miss. | **2,447 were still out after 6 minutes.** |
 
-No run reached its audit, or had `morning`, `cut` or `move`. After run 6 a crowd came to be counted by its owners, and once a second.
+No run reached its audit, or had `morning`, `cut` or `move`. After run 6 a crowd came to be counted by its owners.
 
 ## What remains
 In run 6's power cut nothing flooded for four minutes, and the roads were not full. But the processors were, at half the packets that the join had carried.
