@@ -406,25 +406,27 @@ def recall_on_a_node_that_is_behind_closes_an_account_in_use(binary, trigger):
         return has == 7000, f"she had 7000 before the recall, has {has}, and the agency took {taken}"
 
 
+def grant_behind_an_uplink(office: Programme) -> tuple[rig.Link, str]:
+    """`neighbour` and `late` get grants. Returns the agency's uplink, and the address of `late`, whose phone is off."""
+    uplink = rig.Link(SimpleNamespace(port=office.ports["ledger"]), delay_s=0.3)
+    uplink.up = True
+    office.stop("agency")
+    office.start("agency", "--ledger", uplink.address)
+    late = register(office, "late")
+    register(office, "neighbour")
+    office.start("neighbour", "--light", near="agency")
+    office.grant(["late", "neighbour"])
+    return uplink, late
+
+
 @case
 def agency_sends_a_recall_that_it_lists_as_in_use(binary, trigger):
     """The agency's uplink drops just as it recalls a grant. The owner turns up at the agency and collects it, so the
     recall is `in-use`. The uplink returns. In the control the recall is asked for after she has collected."""
     with Programme(binary) as office:
-        uplink = rig.Link(SimpleNamespace(port=office.ports["ledger"]), delay_s=0.3)
-        uplink.up = True
-        office.stop("agency")
-        office.start("agency", "--ledger", uplink.address)
-        late = register(office, "late")
-        register(office, "neighbour")
-        office.start("neighbour", "--light", near="agency")
-        office.grant(["late", "neighbour"])
-
-        def next_recall():
-            return done(office, "POST recalls/check", {"before": int(time.time()) + 60}).json()["next"]
-
-        need(lambda: next_recall()["accounts"] == [late], "uncollected grant")
-        recall = next_recall()
+        uplink, late = grant_behind_an_uplink(office)
+        need(lambda: next_recall(office)["accounts"] == [late], "uncollected grant")
+        recall = next_recall(office)
         uplink.up = False
         if trigger:
             done(office, "POST recalls", recall)

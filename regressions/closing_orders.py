@@ -3,13 +3,11 @@
 
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
-import rig
-from agency_cases import final_money, next_recall
+from agency_cases import final_money, grant_behind_an_uplink, next_recall
 from operator_cases import close, heir_of, name_new_key, ok
 from rigs.cases import CASES, case, main
-from rigs.console import done, register
+from rigs.console import done
 from rigs.programme import Programme
 from rigs.waiting import need, poll
 from rigs.world import Mesh, running, settled
@@ -113,14 +111,7 @@ def recall_listed_as_in_use_is_carried_out_after_a_short_outage(binary: Path, tr
     """The agency's uplink drops just as it recalls a grant. A neighbour pays the owner there, so the recall is
     `in-use`. With the trigger the uplink returns before the link has timed out."""
     with Programme(binary) as office:
-        uplink = rig.Link(SimpleNamespace(port=office.ports["ledger"]), delay_s=0.3)
-        uplink.up = True
-        office.stop("agency")
-        office.start("agency", "--ledger", uplink.address)
-        late = register(office, "late")
-        register(office, "neighbour")
-        office.start("neighbour", "--light", near="agency")
-        office.grant(["late", "neighbour"])
+        uplink, late = grant_behind_an_uplink(office)
         need(lambda: next_recall(office)["accounts"] == [late] and final_money(office, "neighbour"), "grants")
         recall, uplink.up = next_recall(office), False
         done(office, "POST recalls", recall)

@@ -1,48 +1,14 @@
 #!/usr/bin/env python3
 """Sales across restarts, old disks and QR codes."""
 
-import time
 from pathlib import Path
 
 from rigs.cases import case, main
+from rigs.sales import scan, sell_and_restart, show_request, sign, till, tills_advice
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Answer, Mesh, Phone, has, running, settled, told
-from tills import show_request, sign, till
+from rigs.world import GRANT, has, running, settled, told
 
 PIN = "2468"
-
-
-def pay_by_code(payer: Phone, stall: Phone, cents: int, request: str | None) -> str:
-    payment = sign(payer, stall, cents, request)
-    scan(stall, payer, payment)
-    return payment
-
-
-def scan(stall: Phone, payer: Phone, payment: str) -> Answer:
-    return stall.ask("codes", {"frames": need(lambda: payer.call(f"history/{payment}/code"), "code")["frames"]})
-
-
-def tills_advice(stall: Phone, key: str, cents: int, seconds: float = 90) -> str | None:
-    return poll(lambda: till(stall, key, cents).get("advice"), lambda it: it not in (None, "wait"), seconds)
-
-
-def sell_and_restart(mesh: Mesh, s: str, cents: int) -> str:
-    """A cut-off stall that has been backed up serves `p` by code. She then restarts with her guard, and meets `q`."""
-    payer, stall = mesh[f"p {s}"]
-    mesh.cut(f"p-G {s}-G q-G")
-    time.sleep(15)
-    mesh.pass_hours(2)
-    time.sleep(25)
-    stall.keeps_guard = True
-    stall.back_up()
-    stall.ready()
-    mesh.cut(f"q-{s}")
-    payment = pay_by_code(payer, stall, cents, show_request(stall, payer, "first", cents))
-    assert tills_advice(stall, "first", cents) == "accept"
-    stall.restart("old")
-    mesh.heal(f"q-{s}")
-    stall.ready()
-    return payment
 
 
 @case
@@ -56,9 +22,9 @@ def full_stall_accepts_again_what_it_knows_it_has_claimed(binary: Path, trigger:
         scanned = scan(stall, payer, old)[1]
         entry = stall.advice(old)
         if not entry:
-            # A restored wallet may say that it does not know. It may not deny the sale.
+            # A restored light wallet may say that it does not know. It may not deny the sale.
             status, refusal = stall.ask(f"history/{old}")
-            return status == 503, f"the sale gets {status}: {refusal}"
+            return status == 503 and not trigger, f"the scan got {scanned}, and the sale gets {status}: {refusal}"
         seen = f"was_known is {scanned['was_known']}, counted_for {entry['counted_for']}, and the advice {told(entry)}"
         return entry["advice"] != "accept" or bool(entry["counted_for"]), seen
 

@@ -5,9 +5,9 @@ import time
 from pathlib import Path
 
 from rigs.cases import case, main
+from rigs.sales import till
 from rigs.waiting import need, poll
 from rigs.world import GRANT, Mesh, Phone, running
-from tills import till
 
 
 def buy(payer: Phone, stall: Phone, key: str, cents: int) -> str:
@@ -51,33 +51,39 @@ def guard_lets_a_stall_deny_a_batched_sale(binary: Path, trigger: bool) -> tuple
         return is_right, f"she is shown {shown}, her sale gets {status}, and a second 90.00 gets {advice}"
 
 
+def see_final_after_a_backup(mesh: Mesh, meets_walker: bool) -> str:
+    """`p` pays, may meet a walker with a newer root, and is backed up. A cut-off kiosk then shows the payment final."""
+    payer, payee, walker, kiosk, gateway = mesh["p x w Fk G"]
+    payer.keeps_guard = True
+    mesh.cut("x-G p-w p-Fk")
+    mesh.pass_hours(1)
+    payment = payer.pay(payee, 500)
+    mesh.cut("p-x")
+    mesh.heal("x-G")
+    kiosk.see_final(payment)
+    mesh.cut("Fk-G")
+    walker.see_final(walker.pay(gateway, 1))
+    mesh.cut("w-G")
+    mesh.pass_hours(1)
+    if meets_walker:
+        mesh.heal("p-w")
+    time.sleep(12)
+    mesh.cut("p-w")
+    payer.back_up()
+    payer.ready()
+    mesh.cut("p-n")
+    mesh.heal("p-Fk")
+    payer.see_final(payment)
+    mesh.cut("p-Fk")
+    return payment
+
+
 @case
 def guard_misses_finality_that_follows_a_walkers_root(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A light wallet is backed up, sees its payment final at a cut-off kiosk, and is restored with its guard kept.
     With the trigger a stranger from town has passed by before the backup."""
     with running(binary, "p-x x-G w-G p-w p-n Fk-G p-Fk") as mesh:
-        payer, payee, walker, kiosk, gateway = mesh["p x w Fk G"]
-        payer.keeps_guard = True
-        mesh.cut("x-G p-w p-Fk")
-        mesh.pass_hours(1)
-        payment = payer.pay(payee, 500)
-        mesh.cut("p-x")
-        mesh.heal("x-G")
-        kiosk.see_final(payment)
-        mesh.cut("Fk-G")
-        walker.see_final(walker.pay(gateway, 1))
-        mesh.cut("w-G")
-        mesh.pass_hours(1)
-        if trigger:
-            mesh.heal("p-w")
-        time.sleep(12)
-        mesh.cut("p-w")
-        payer.back_up()
-        payer.ready()
-        mesh.cut("p-n")
-        mesh.heal("p-Fk")
-        payer.see_final(payment)
-        mesh.cut("p-Fk")
+        payer, payment = mesh.nodes["p"], see_final_after_a_backup(mesh, meets_walker=trigger)
         payer.restart("old")
         mesh.heal("p-n")
         payer.ready()

@@ -50,26 +50,33 @@ def stale_kiosk_passes_a_replay_that_the_stall_would_catch_alone(binary, trigger
         ), f"the replay gets {told(entry)}, and ends {end['verdict']} with {end['moved']} moved"
 
 
+def replay_that_the_kiosk_warns_of(mesh):
+    """Returns the cheat's payment from his old disk, and the stall's entry for it."""
+    gateway, stall, villager, cheat, old_copy = mesh["G s b t t'"]
+    spend_in_town(mesh, cheat, gateway)
+    mesh.heal("t-b")
+    villager.advice(cheat.pay(villager, 10))
+    mesh.cut("t-b")
+    mesh.pass_hours(1)
+    mesh.heal("b-F")
+    time.sleep(15)
+    mesh.heal("t'-s")
+    replay = old_copy.pay(stall, 5000)
+    before = stall.advice(replay)
+    assert before.get("check") == "failed", f"the kiosk gave no warning: {told(before)}"
+    return replay, before
+
+
 @case
 def kiosk_restart_turns_a_failed_check_into_hand_it_over(binary, trigger):
     """A cheat spends his money in town, and pays a villager 0.10. She shows his newer leaf to the cut-off kiosk. He
     pays the stall 50.00 from a copy of his old disk, and the kiosk warns of it. The kiosk is then restarted on the same
     disk."""
     with running(binary, "F-G s-F b-F t-G t-b t'-G t'-s", grants={"t": 5000}) as mesh:
-        kiosk, gateway, stall, villager, cheat, old_copy = mesh["F G s b t t'"]
+        kiosk, stall = mesh["F s"]
         mesh.cut("F-G b-F t-b t'-G t'-s")
         mesh.pass_hours(1)
-        spend_in_town(mesh, cheat, gateway)
-        mesh.heal("t-b")
-        villager.advice(cheat.pay(villager, 10))
-        mesh.cut("t-b")
-        mesh.pass_hours(1)
-        mesh.heal("b-F")
-        time.sleep(15)
-        mesh.heal("t'-s")
-        replay = old_copy.pay(stall, 5000)
-        before = stall.advice(replay)
-        assert before.get("check") == "failed", f"the kiosk gave no warning: {told(before)}"
+        replay, before = replay_that_the_kiosk_warns_of(mesh)
         if trigger:
             kiosk.restart()
         after = poll(lambda: stall.entry(replay), is_accepted, 40)
@@ -178,24 +185,14 @@ def kiosk_with_any_newer_root_takes_its_warning_back(binary, trigger):
     """A cut-off kiosk warns of a replay, and is restarted. With the trigger it has meanwhile met a full phone that left
     town a little later than it did, though still before the cheat spent his money there."""
     with running(binary, "F-G s-F b-F t-G t-b t'-G t'-s fo-G fo-F", grants={"t": 5000}) as mesh:
-        kiosk, gateway, stall, villager, cheat, old_copy, other = mesh["F G s b t t' fo"]
+        kiosk, gateway, stall, other = mesh["F G s fo"]
         mesh.cut("F-G b-F t-b t'-G t'-s fo-F")
         mesh.pass_hours(1)
         other.see_final(other.pay(gateway, 1))
         settled(other, gateway)
         time.sleep(3)
         mesh.cut("fo-G")
-        spend_in_town(mesh, cheat, gateway)
-        mesh.heal("t-b")
-        villager.advice(cheat.pay(villager, 10))
-        mesh.cut("t-b")
-        mesh.pass_hours(1)
-        mesh.heal("b-F")
-        time.sleep(15)
-        mesh.heal("t'-s")
-        replay = old_copy.pay(stall, 5000)
-        before = stall.advice(replay)
-        assert before.get("check") == "failed", f"the kiosk gave no warning: {told(before)}"
+        replay, before = replay_that_the_kiosk_warns_of(mesh)
         mesh.cut("b-F")
         if trigger:
             mesh.heal("fo-F")

@@ -1,22 +1,12 @@
 #!/usr/bin/env python3
 """The till and the limit beside repayments and old disks."""
 
-import time
 from pathlib import Path
 
 from rigs.cases import case, main
+from rigs.sales import sell_and_restart, show_request, till, tills_advice
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Answer, Json, Mesh, Phone, has, running, settled, told
-
-
-def till(stall: Phone, key: str, cents: int) -> Json:
-    return stall.ask(f"requests/{key}?amount={cents}", method="PUT")[1]
-
-
-def show_request(stall: Phone, key: str, cents: int, *payers: Phone) -> str:
-    till(stall, key, cents)
-    text = stall.ask(f"request?key={key}&amount={cents}")[1]["text"]
-    return [payer.ask("request/read", {"text": text})[1]["request"] for payer in payers].pop()
+from rigs.world import GRANT, Phone, has, running, settled, told
 
 
 def go_on_after_fork(payer: Phone) -> None:
@@ -29,7 +19,8 @@ def go_on_after_fork(payer: Phone) -> None:
 def sale_with_a_repaid_part(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
     with running(binary, f"p-{s} p-G {s}-G p'-G2 m-G") as mesh:
         cheat, copy, friend, stall, gateway, other = mesh[f"p p' m {s} G G2"]
-        name = show_request(stall, "goat", 50_000, cheat, friend)
+        name = show_request(stall, cheat, "goat", 50_000)
+        show_request(stall, friend, "goat", 50_000)
         mesh.cut(f"p-G p-{s}")
         rival = copy.pay(other, 30)
         gateway.see_final(rival)
@@ -117,44 +108,11 @@ def so_it_does_on_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
     return limit_after_a_repayment(binary, trigger, "fs")
 
 
-def pay_by_code(payer: Phone, stall: Phone, cents: int, request: str | None) -> str:
-    payment: str = payer.order(stall, cents, until=(201, 202), request=request)[1]["id"]
-    scan(stall, payer, payment)
-    return payment
-
-
-def scan(stall: Phone, payer: Phone, payment: str) -> Answer:
-    return stall.ask("codes", {"frames": need(lambda: payer.call(f"history/{payment}/code"), "code")["frames"]})
-
-
-def tills_advice(stall: Phone, key: str, cents: int, seconds: float = 90) -> str | None:
-    return poll(lambda: till(stall, key, cents).get("advice"), lambda it: it not in (None, "wait"), seconds)
-
-
-def sell_and_restart(mesh: Mesh, s: str, cents: int, is_old: bool) -> str:
-    """A cut-off stall that has been backed up serves `p` by code. She then restarts with her guard, and meets `q`."""
-    payer, stall = mesh[f"p {s}"]
-    mesh.cut(f"p-G {s}-G q-G")
-    time.sleep(15)
-    mesh.pass_hours(2)
-    time.sleep(25)
-    stall.keeps_guard = True
-    stall.back_up()
-    stall.ready()
-    mesh.cut(f"q-{s}")
-    payment = pay_by_code(payer, stall, cents, show_request(stall, "first", cents, payer))
-    assert tills_advice(stall, "first", cents) == "accept"
-    stall.restart("old" if is_old else None)
-    mesh.heal(f"q-{s}")
-    stall.ready()
-    return payment
-
-
 def limit_on_an_old_disk(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
     with running(binary, f"p-G {s}-G q-G q-{s}") as mesh:
         second, stall = mesh[f"q {s}"]
         sell_and_restart(mesh, s, 9_000, trigger)
-        second.pay(stall, 9_000, request=show_request(stall, "second", 9_000, second))
+        second.pay(stall, 9_000, request=show_request(stall, second, "second", 9_000))
         advice = tills_advice(stall, "second", 9_000)
         return advice != "accept", f"a second 9000 under a limit of 10000 is {advice}; her money is {stall.money()}"
 
@@ -178,7 +136,8 @@ def repaid_last_part_leaves_a_paid_sale_refused(binary: Path, trigger: bool) -> 
     is the second part, and in the control the first. The till has never said to hand over."""
     with running(binary, "p-s p-G s-G p'-G m-G") as mesh:
         payer, copy, husband, stall, gateway = mesh["p p' m s G"]
-        name = show_request(stall, "rice", 2000, payer, husband)
+        name = show_request(stall, payer, "rice", 2000)
+        show_request(stall, husband, "rice", 2000)
         mesh.cut("p-G p-s")
         copy.see_final(copy.pay(gateway, 30))
         copy.kill()

@@ -4,10 +4,13 @@
 import time
 from pathlib import Path
 
-from rigs.cases import case, main
+from kept_guard import see_final_after_a_backup
+from rigs.cases import CASES, case, main
+from rigs.sales import show_request, sign, till
 from rigs.waiting import need, poll
 from rigs.world import GRANT, has, running, settled, told
-from tills import show_request, sign, till
+
+CASES.clear()  # those of `kept_guard`
 
 
 def repaid_part(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
@@ -98,27 +101,7 @@ def second_restore_makes_the_guard_forget_finality(binary: Path, trigger: bool) 
     """As `guard_misses_finality_that_follows_a_walkers_root`. With the trigger the same backup is then restored once
     more, and in the control the phone only restarts. The guard is kept throughout."""
     with running(binary, "p-x x-G w-G p-w p-n Fk-G p-Fk") as mesh:
-        payer, payee, walker, kiosk, gateway = mesh["p x w Fk G"]
-        payer.keeps_guard = True
-        mesh.cut("x-G p-w p-Fk")
-        mesh.pass_hours(1)
-        payment = payer.pay(payee, 500)
-        mesh.cut("p-x")
-        mesh.heal("x-G")
-        kiosk.see_final(payment)
-        mesh.cut("Fk-G")
-        walker.see_final(walker.pay(gateway, 1))
-        mesh.cut("w-G")
-        mesh.pass_hours(1)
-        mesh.heal("p-w")
-        time.sleep(12)
-        mesh.cut("p-w")
-        payer.back_up()
-        payer.ready()
-        mesh.cut("p-n")
-        mesh.heal("p-Fk")
-        payer.see_final(payment)
-        mesh.cut("p-Fk")
+        payer, payment = mesh.nodes["p"], see_final_after_a_backup(mesh, meets_walker=True)
         seen = []
         for is_old in True, trigger:
             payer.restart("old" if is_old else None)

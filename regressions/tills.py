@@ -6,22 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rigs.cases import case, main
+from rigs.sales import show_request, sign, till
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Json, Phone, has, running
-
-
-def till(stall: Phone, key: str, cents: int) -> Json:
-    return stall.ask(f"requests/{key}?amount={cents}", method="PUT")[1]
-
-
-def show_request(stall: Phone, payer: Phone, key: str, cents: int) -> str:
-    till(stall, key, cents)
-    text = stall.ask(f"request?key={key}&amount={cents}")[1]["text"]
-    return payer.ask("request/read", {"text": text})[1]["request"]
-
-
-def sign(payer: Phone, payee: Phone, cents: int, request: str | None = None) -> str:
-    return payer.order(payee, cents, until=(201, 202), request=request)[1]["id"]
+from rigs.world import GRANT, has, running
 
 
 @case
