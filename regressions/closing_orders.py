@@ -28,18 +28,18 @@ def use_up_quota(mesh: Mesh) -> None:
 
 @case
 def damaged_log_brings_a_corrected_heir_back(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """With the ledger down, the agency orders a closing and corrects its heir. With the trigger the correction rots on
-    its disk. It gives another order, and restarts. Once the ledger is back, it gives the correction again."""
+    """With the ledger down, the agency orders a closing and corrects its heir. With the trigger the correction rots in
+    every copy. It gives another order, and restarts. Once the ledger is back, it gives the correction again."""
     with running(binary, "A-G x-G old-G wrong-G right-G", off="x old wrong right") as mesh:
         x, old, wrong, right, agency, ledger = mesh["x old wrong right A L"]
         ledger.stop()
         for heir in (wrong, right):
             assert agency.ask("closings", {"account": old.address, "heir": heir.address}, "once")[0] == 200
         agency.stop()
-        log = agency.data / "closing-instructions.log"
-        content = bytearray(log.read_bytes())
-        content[-20] ^= trigger
-        log.write_bytes(content)
+        for log in (agency.data / "closing-instructions.log", agency.data / "closing-instructions-copy.log"):
+            content = bytearray(log.read_bytes())
+            content[-20] ^= trigger
+            log.write_bytes(content)
         for _ in range(2):
             agency.start()
             need(lambda: agency.ask("closings", {"account": x.address, "heir": right.address}, "x")[0] == 200, "order")
