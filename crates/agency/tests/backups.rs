@@ -64,6 +64,24 @@ fn no_backup_replaces_one_that_has_more() {
 }
 
 #[test]
+fn nor_one_that_has_a_kiosks_second_record_of_an_account() {
+    for (name, bank) in [("Amal", "222"), ("Amal Said", "111")] {
+        let report = |node: &Node, name: &str, bank: &str| {
+            let details = Details { name: name.into(), bank: bank.into(), ..Details::default() };
+            let registrations = vec![Registration { address: Address([1; 32]), time: 0, details }];
+            let list = KioskList { kiosk: Address([9; 32]), time: 0, ends: None, registrations };
+            node.books().import(&list, false).unwrap();
+        };
+        let (node, old_disk) = (Node::new(), Node::new());
+        [&node, &old_disk].into_iter().for_each(|node| report(node, "Amal", "111"));
+        let monday = node.back_up().unwrap();
+        report(&node, name, bank);
+        [&node, &old_disk].into_iter().for_each(|node| node.may_replace(&monday).unwrap());
+        assert_eq!(refusal(old_disk.may_replace(&node.back_up().unwrap())), "backup-has-more");
+    }
+}
+
+#[test]
 fn an_empty_backup_does_not_replace_books() {
     let node = Node::new();
     let empty = node.back_up().unwrap();
@@ -183,4 +201,20 @@ fn a_bank_account_that_version_4_corrected_in_place_does_not_stop_the_next_backu
         report(bank);
         node.may_replace(&backup).unwrap();
     }
+}
+
+#[test]
+fn only_an_approval_that_was_carried_out_bars_a_restore() {
+    let newer = Node::new();
+    newer.add(1);
+    let (backup, node) = (newer.back_up().unwrap(), Node::new());
+    let may_restore = || node.books().are_behind(&node.0.network, &node.0.key(0), &backup, node.1.path()).unwrap();
+    let [one, other] = ["A", "B"].map(|name| Member { name: name.into(), role: Role::Approver });
+    let (mut books, call) = (node.books(), Call { method: "POST".into(), target: "/v1/mints".into() });
+    let id = books.propose(&one, &call, (b"{}", None), "", 0).unwrap();
+    books.approve(&other, id, &call, 1).unwrap();
+    books.record_failure(&other, Some(id), &call, 1).unwrap();
+    assert!(may_restore());
+    books.approve(&other, id, &call, 2).unwrap();
+    assert!(!may_restore());
 }

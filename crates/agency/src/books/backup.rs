@@ -14,7 +14,9 @@ const MAGIC: &[u8] = b"kestrel books 1\n";
 const KIND: &str = "books";
 /// What the books never delete or change. Books that lack one of these rows of a backup do not descend from it.
 const LASTING_ROWS: &[(&str, &str)] = &[
-    ("address, kiosk", "records"),
+    // Version 4 corrected these two in place, so what one kiosk has said of an account is only counted.
+    ("address, kiosk, row_number() OVER (PARTITION BY address, kiosk)", "records"),
+    ("address, reported_by, row_number() OVER (PARTITION BY address, reported_by)", "bank_accounts"),
     ("address, time", "corrections"),
     // Those with no time are made up by a migration, from statuses that could still change.
     ("address, time, is_paid", "decisions WHERE time > 0"),
@@ -27,8 +29,6 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("tag, address", "transfers"),
     ("tag, address", "transfers WHERE currency IS NOT NULL"),
     ("number, tag, address", "withheld"),
-    // Version 4 corrected a bank account in place.
-    ("address, reported_by", "bank_accounts"),
     ("id", "changes"),
     ("name", "staff"),
     ("id, time, who", "log"),
@@ -61,8 +61,10 @@ impl Books {
 
     /// Whether one person may restore a backup: it has what these books lack, and all that two people have approved in them.
     pub fn are_behind(&self, network: &Network, agency: &SecretKey, backup: &File, folder: &Path) -> Result<bool> {
-        let undone =
-            "SELECT id, time, who FROM main.log WHERE action = 'approved' EXCEPT SELECT id, time, who FROM backup.log";
+        // A proposal whose call was refused waits again, and has done nothing.
+        let undone = "SELECT id, time, who FROM main.log
+                      WHERE action = 'approved' AND proposal IN (SELECT id FROM main.proposals WHERE state = 'approved')
+                      EXCEPT SELECT id, time, who FROM backup.log";
         self.beside(unpack(network, agency, backup, folder)?, |books| {
             Ok(books.lack_any()? && !books.db.prepare(undone)?.exists([])?)
         })
