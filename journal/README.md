@@ -358,3 +358,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A payment to an address that nobody has enrolled was lost](unenrolled-payee.md) |
 | | [Waiting for finality while the ledger is in reach](waiting-for-finality.md) |
 | | [What independent tests found in the fixes](finds-in-the-fixes.md) |
+| | [A closing merged two households unasked](closing-merges.md) |
+| | [A duplicate that shares only a common number](common-number.md) |
+| | [A refused approval barred restoring the books](refused-approval.md) |
+| | [One flipped bit dropped other accounts' closing orders](rotten-closing-order.md) |
+| | [A backup of an old disk could drop a kiosk's second record](second-record-in-a-backup.md) |

@@ -278,3 +278,82 @@ fn a_duplicate_is_shown_beside_its_namesake_however_many_share_their_number() {
     }
     assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(10).to_string()));
 }
+
+/// Up to eight households may give one phone number or one ID number, and have said that they lost a phone that no list has.
+#[test]
+fn no_closing_takes_a_household_out_of_the_rounds_unasked() {
+    for seed in 0..40 {
+        let (rng, folder) = (&mut ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        let records = Vec::from_iter((1..9).map(|account| {
+            let (name, id_number) = match rng.random_range(0..4) {
+                0 => ("Namesake".into(), format!("77{account}")),
+                1 => (format!("Name {account}"), String::new()),
+                _ => (format!("Name {account}"), "1234".into()),
+            };
+            let phone = if rng.random_bool(0.8) { "7654321" } else { "" };
+            let details = household(&format!("{name}|{id_number}|{phone}|Hill"));
+            (account, Details { lost_phone: name != "Namesake" && rng.random_bool(0.3), ..details })
+        }));
+        books.import(&list(99, records), false).unwrap();
+        while let Some(asked) = books.doubtful().unwrap().first() {
+            books.decide(&asked.household.address.parse().unwrap(), true, 1).unwrap();
+        }
+        for _ in 0..20 {
+            let [old, step] = [8, 7].map(|count| rng.random_range(0..count));
+            let [old, heir] = [old, (old + step + 1) % 8].map(|at| address(at + 1));
+            books.set_closings(&[(old, Some(heir))].into()).unwrap();
+            let status = books.household(&old).unwrap().unwrap().status;
+            assert!(matches!(status, Status::Ok | Status::Doubtful), "seed {seed}: {} to {}", old.0[0], heir.0[0]);
+        }
+    }
+}
+
+#[test]
+fn a_closing_joins_two_records_if_it_answers_the_registers_question_or_the_heirs_claim() {
+    for (old, heir, lost_phone, status) in [
+        ("Amal||1111111|", "Emel||1111111|", false, Status::Replaced),
+        ("Amal|1234||", "Emel|1234||", false, Status::Replaced),
+        ("Amal|1234|1111111|", "Amal|1243|1111111|", false, Status::Replaced),
+        ("Amal|||Hill", "Amal|||Camp", false, Status::Replaced),
+        ("Amal|1234||", "Emel|||", true, Status::Replaced),
+        ("Amal|1234||", "Amal|1243||", true, Status::Replaced),
+        ("Amal||7654321|", "Bilal||7654321|", false, Status::Doubtful),
+        ("Amal|1234|1111111|", "Bilal|5678|1111111|", false, Status::Doubtful),
+        ("Amal|1234||", "Amal|5678||", false, Status::Doubtful),
+        ("Amal|1234||", "Bilal|5678||", true, Status::Doubtful),
+    ] {
+        assert_eq!(status_once_closed(old, heir, lost_phone), status, "{old} to {heir}");
+    }
+}
+
+fn status_once_closed(old: &str, heir: &str, lost_phone: bool) -> Status {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let records = [household("Chief||7654321|"), household(old), Details { lost_phone, ..household(heir) }];
+    books.import(&list(99, (1..).zip(records)), false).unwrap();
+    books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
+    books.household(&address(2)).unwrap().unwrap().status
+}
+
+/// See journal/closing-merges.md.
+#[test]
+#[should_panic(expected = "nobody is asked")]
+fn a_closing_to_a_namesake_with_no_id_number_keeps_both_households() {
+    assert_eq!(status_once_closed("Amal|1234||Hill", "Amal|||Camp", false), Status::Doubtful, "nobody is asked");
+}
+
+/// See journal/common-number.md.
+#[test]
+#[should_panic(expected = "she is paid twice")]
+fn a_duplicate_under_another_name_is_found_by_a_number_that_many_share() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let names = ["Chidi", "Dana", "Emeka", "Farah", "Amal Said", "Umm Yusuf"];
+    books.import(&list(99, (1..).zip(names.map(|name| household(&format!("{name}||7654321|"))))), false).unwrap();
+    while let Some(asked) = books.doubtful().unwrap().first() {
+        let is_duplicate = asked.household.twin == Some(address(5).to_string());
+        books.decide(&asked.household.address.parse().unwrap(), !is_duplicate, 1).unwrap();
+    }
+    assert_eq!(books.tally().unwrap().households, 5, "she is paid twice");
+}

@@ -80,6 +80,11 @@ impl Likeness {
         self.name.matches(&other.name)
     }
 
+    /// Whether each has an ID number, and they differ.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.id_number.is_some() && other.id_number.is_some() && self.id_number != other.id_number
+    }
+
     /// Higher for the likelier of an heir's earlier phones.
     pub fn closeness(&self, other: &Self) -> [bool; 3] {
         [self.has_name_of(other), self.id_number.is_some() && self.id_number == other.id_number, self.resembles(other)]

@@ -1,6 +1,7 @@
 //! Which accounts of the register are paid. It is a pure function of their details, the closings and people's decisions.
 //!
-//! 1. Closings join accounts into *successions*: the phones that one household has had.
+//! 1. Closings join accounts into *successions*: the phones that one household has had. That takes somebody's word that the two are
+//!    one household, since an account can be closed to a neighbour's phone too. Without it, a person is asked.
 //! 2. The successions are judged from the most senior on. One that looks like a more senior one is doubtful, until a person
 //!    who was shown that twin has decided. So nobody can stop a neighbour's grant by giving her number.
 
@@ -122,18 +123,33 @@ impl Facts {
                 _ => unread.push(Succession { accounts: vec![entry], host: None }),
             }
         }
-        let mut successions = Vec::new();
+        let (mut successions, first_holders) = (Vec::new(), self.first_holders());
         while let Some(mut succession) = unread.pop() {
             let host = succession.host.unwrap_or(succession.latest());
             let mut next = 0;
             while let Some(&heir) = succession.accounts.get(next) {
-                let others = take_earlier_phones(self, heir, &mut closed_to, &mut succession.accounts);
+                let others = take_earlier_phones(self, &first_holders, heir, &mut closed_to, &mut succession.accounts);
                 unread.extend(others.into_iter().map(|other| Succession { accounts: vec![other], host: Some(host) }));
                 next += 1;
             }
             successions.push(succession);
         }
         successions
+    }
+
+    /// Only for the keys that the parties to a closing look for.
+    fn first_holders(&self) -> FirstHolders<'_> {
+        let parties = self.closings.iter().filter_map(|(old, heir)| Some([old, heir.as_ref()?])).flatten();
+        let parties = parties.filter_map(|address| self.entries.get(address));
+        let wanted = BTreeSet::from_iter(parties.flat_map(|entry| Likeness::of(&entry.details).looks_for()));
+        let mut holders = FirstHolders::new();
+        for entry in self.entries.values() {
+            for key in Likeness::of(&entry.details).filed_under().into_iter().filter(|key| wanted.contains(key)) {
+                let first = holders.entry((Kind::of(entry), key)).or_insert(entry);
+                *first = std::cmp::min_by_key(*first, entry, |it| it.seniority());
+            }
+        }
+        holders
     }
 
     /// Those about its latest account come first, and of those the latest.
@@ -161,11 +177,14 @@ impl Facts {
         one.iter().any(|one| other.iter().any(|other| is_cleared(one, other) || is_cleared(other, one)))
     }
 
-    /// Whether any of these accounts was last excluded beside a twin that is none of `own`.
-    fn is_duplicate_of_another(&self, accounts: &[&Entry], own: &[&Entry]) -> bool {
-        let latest = accounts.iter().filter_map(|entry| self.decisions.get(&entry.address)?.last());
-        let mut originals = latest.filter(|decision| !decision.is_paid).filter_map(|decision| decision.twins.first());
-        originals.any(|original| own.iter().all(|entry| entry.address != *original))
+    fn latest_decision(&self, entry: &Entry) -> Option<&Decision> {
+        self.decisions.get(&entry.address)?.last()
+    }
+
+    /// The twins that were shown when any of these accounts was last excluded.
+    fn originals_of(&self, accounts: &[&Entry]) -> impl Iterator<Item = &String> {
+        let latest = accounts.iter().filter_map(|entry| self.latest_decision(entry));
+        latest.filter(|decision| !decision.is_paid).filter_map(|decision| decision.twins.first())
     }
 
     /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
@@ -181,9 +200,13 @@ impl Facts {
 /// By heir, the accounts that are closed to it.
 type ClosedTo<'a> = BTreeMap<&'a str, Vec<&'a Entry>>;
 
+/// The most senior record with each key. Every other one that has the key is shown beside it.
+type FirstHolders<'a> = BTreeMap<(Kind, Key), &'a Entry>;
+
 /// Moves an heir's own earlier phones into its succession, and returns the other accounts that are closed to it.
 fn take_earlier_phones<'a>(
     facts: &Facts,
+    first_holders: &FirstHolders,
     heir: &Entry,
     closed_to: &mut ClosedTo<'a>,
     own: &mut Vec<&'a Entry>,
@@ -193,22 +216,21 @@ fn take_earlier_phones<'a>(
     closed.sort_by_cached_key(|old| (Reverse(likeness.closeness(&Likeness::of(&old.details))), old.seniority()));
     let mut family = Vec::from_iter(own.iter().flat_map(|account| lineage(facts, account, closed_to)));
     for old in closed {
-        // A person's word that they are two households outweighs any likeness, and one about a third outweighs a phone number.
         let lineage = lineage(facts, old, closed_to);
-        let [has_name, has_id_number, _] = likeness.closeness(&Likeness::of(&old.details));
-        let has_third =
-            facts.is_duplicate_of_another(&lineage, &family) || facts.is_duplicate_of_another(&family, &lineage);
-        if is_alike(old, heir) && (has_name || has_id_number || !has_third) && !facts.are_distinct(&lineage, &family) {
+        if is_one_household(facts, first_holders, (old, &lineage), (heir, &family)) {
             own.push(old);
             family.extend(lineage);
         } else {
             others.push(old);
         }
     }
-    // An heir that says that it replaces a phone has the closest, unless that has another name too.
+    // An heir that says that it replaces a phone has the closest. Once a person has let it be paid as it is, that takes its name.
+    let is_claim_open = !facts.latest_decision(heir).is_some_and(|decision| decision.is_paid);
     let may_be_own = |old: &&'a Entry| {
-        let has_name = likeness.has_name_of(&Likeness::of(&old.details));
-        Kind::of(old) == Kind::of(heir) && (has_name || !facts.are_distinct(&lineage(facts, old, closed_to), own))
+        let other = Likeness::of(&old.details);
+        let is_claimed = (heir.is_inherited || (is_claim_open && !likeness.contradicts(&other)))
+            && !facts.are_distinct(&lineage(facts, old, closed_to), own);
+        Kind::of(old) == Kind::of(heir) && (likeness.has_name_of(&other) || is_claimed)
     };
     if own.len() == count
         && (heir.details.lost_phone || heir.is_inherited)
@@ -217,6 +239,40 @@ fn take_earlier_phones<'a>(
         own.push(others.remove(closest));
     }
     others
+}
+
+/// Whether the records or an officer say that a closed account and its heir are one household. Each comes with its other phones.
+fn is_one_household(
+    facts: &Facts,
+    first_holders: &FirstHolders,
+    (old, lineage): (&Entry, &[&Entry]),
+    (heir, family): (&Entry, &[&Entry]),
+) -> bool {
+    if !is_alike(old, heir) || facts.are_distinct(lineage, family) {
+        return false;
+    }
+    if facts.originals_of(family).any(|original| has(lineage, original)) {
+        return true;
+    }
+    // The closing is an officer's answer only if the register has asked about this pair.
+    let is_shown_beside = |one: &Entry, others: &[&Entry]| {
+        let keys = Likeness::of(&one.details).looks_for().into_iter();
+        keys.filter_map(|key| first_holders.get(&(Kind::of(one), key))).any(|first| has(others, &first.address))
+    };
+    let was_asked = is_shown_beside(old, family) || is_shown_beside(heir, lineage);
+    let has_third = |one, other| facts.originals_of(one).any(|original| !has(other, original));
+    let (likeness, other) = (Likeness::of(&heir.details), Likeness::of(&old.details));
+    match likeness.closeness(&other) {
+        [has_name, ..] if likeness.contradicts(&other) => has_name && was_asked,
+        [true, ..] => true,
+        [_, has_id_number, _] => {
+            was_asked && (has_id_number || !(has_third(lineage, family) || has_third(family, lineage)))
+        }
+    }
+}
+
+fn has(accounts: &[&Entry], address: &str) -> bool {
+    accounts.iter().any(|entry| entry.address == address)
 }
 
 /// An account, and those that look like its earlier phones.

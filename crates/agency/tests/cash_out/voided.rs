@@ -111,3 +111,46 @@ fn nor_does_it_excuse_the_retirement_of_an_invented_claim() {
     assert_eq!(book.voided(), 5);
     assert!(book.first_unfounded(&town.lattice).is_some(), "the audit only warns");
 }
+
+fn books_with_bank_account(folder: &tempfile::TempDir, town: &Town, bank: &str) -> Books {
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let details = Details { name: "Stall".into(), bank: bank.into(), ..Details::default() };
+    books.correct(&town.heads[STALL].account, details, (town.heads[0].account, 0)).unwrap();
+    books
+}
+
+/// The file of batch 1. Books that were lost since it was signed have no record of it.
+fn first_file(books: &mut Books, town: &Town, is_recorded: bool) -> Vec<u8> {
+    let (book, stall) = (CashBook::whole(&town.lattice), town.heads[STALL].account);
+    let households = books.stalls(&[(stall, None)].into(), town.heads[0].account).unwrap();
+    if is_recorded {
+        books.record_batch(1, &[households[&stall].clone()]).unwrap();
+    }
+    let payouts = book.payouts(&town.lattice, &book.batches()[0], &books.withheld().unwrap()).unwrap();
+    books.bank_file(&book.batches()[0], &payouts, &households).unwrap()
+}
+
+/// The chain is the same whether or not the file went before the new key. See journal/voided-cash-outs.md.
+#[test]
+#[should_panic(expected = "it counts as paid")]
+fn a_sum_that_a_file_left_out_is_owed_though_the_books_are_lost() {
+    let (mut town, folders) = (town_with_rival(2, 10), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let [mut lost, new] = folders.each_ref().map(|folder| books_with_bank_account(folder, &town, "1"));
+    first_file(&mut lost, &town, true);
+    town.pay(STALL, 0, 30);
+    anchor(&mut town);
+    let owed = |books: &Books| CashBook::whole(&town.lattice).owed(&books.withheld().unwrap());
+    assert_eq!(owed(&lost)[0].amount.cents(), 30);
+    assert_eq!(owed(&new), owed(&lost), "it counts as paid");
+}
+
+/// Nor did an earlier version record the accounts of a batch.
+#[test]
+#[should_panic(expected = "the copy has another account")]
+fn a_copy_has_its_originals_accounts_though_the_books_lack_the_batch() {
+    let (town, folders) = (town_with_rival(0, 30), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let original = first_file(&mut books_with_bank_account(&folders[0], &town, "1"), &town, true);
+    let [kept, lost] = folders.map(|it| first_file(&mut books_with_bank_account(&it, &town, "2"), &town, false));
+    assert_eq!(kept, original);
+    assert_eq!(lost, original, "the copy has another account");
+}
