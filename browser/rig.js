@@ -46,6 +46,7 @@ export class Rig {
   constructor(test, flags = []) {
     this.#flags = flags;
     test.after(async () => {
+      if (test.passed !== true) await this.#logPages();
       await (await this.#browser)?.close();
       await Promise.all(this.#processes.map((child) => end(child, "SIGKILL")));
       if (test.passed !== true || this.errors.length) console.error(this.#logs.slice(-LOG_LINES).join("\n"));
@@ -130,10 +131,20 @@ export class Rig {
     return page;
   }
 
+  async #pages() {
+    return ((await this.#browser)?.contexts() ?? []).flatMap((context) => context.pages());
+  }
+
+  async #logPages() {
+    for (const page of await this.#pages()) {
+      const text = await page.locator("body").innerText({ timeout: 2000 }).catch(String);
+      this.#logs.push(`${page.url()}: ${JSON.stringify(text)}`);
+    }
+  }
+
   async handOverToken(node) {
     if (!this.handsOverTokens) return;
-    const pages = ((await this.#browser)?.contexts() ?? []).flatMap((context) => context.pages());
-    for (const page of pages.filter((page) => page.url().startsWith(`http://${node.at}/`))) {
+    for (const page of (await this.#pages()).filter((page) => page.url().startsWith(`http://${node.at}/`))) {
       await page.evaluate((token) => {
         sessionStorage.setItem("token", token);
         sessionStorage.removeItem("locked-at");

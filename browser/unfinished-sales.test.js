@@ -79,3 +79,17 @@ for (const [name, kind] of [["control: light", LIGHT], ["full", {}]]) {
     assert.notEqual(await headline(till), "Hand it over");
   });
 }
+
+test("the next link does not return to a served sale whose payment the node has lost", async (t) => {
+  const { rig, stall, resident, till } = await market(t);
+  await resident.payCode(await ask(till, "12"));
+  await sees(till, ".banner.accept");
+  await stall.stop();
+  rmSync(join(rig.dir, stall.data), { recursive: true });
+  await stall.start();
+  await till.waitForURL(/#\/till/);
+  await sees(till, ".asking", "12.00");
+  await till.goto(stall.link);
+  await sees(till, "#notices", "You cannot pay yet");
+  assert.doesNotMatch(till.url(), /#\/till/);
+});

@@ -350,6 +350,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A kiosk that knew less overruled what a stall held](kiosks-that-knew-less.md) |
 | | [A killed backup could not be opened, and `postings` printed a damaged sum](ledger-tools-trusted-the-file.md) |
 | | [An old folder raised the limit of a service](limit-of-a-service.md) |
+| | [A second restart or restore undid a fix](second-events.md) |
+| | [A new link returned to a sale that had been served](served-sale-reopened.md) |
 | | [One request was paid twice](one-request-paid-twice.md) |
 | | [Open finds at a973a480](open-finds.md) |
 | | [A PIN allowed any order, and some orders needed none](pin-for-one-order.md) |

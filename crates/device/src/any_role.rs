@@ -45,9 +45,14 @@ impl<D: Disk> AnyRole<D> {
     }
 
     pub fn wallet_mut(&mut self) -> Option<&mut LightWallet> {
+        Some(&mut self.serving_light_mut()?.wallet)
+    }
+
+    /// The light role, or the stand-in that serves a full node's owner.
+    pub fn serving_light_mut(&mut self) -> Option<&mut Light<D>> {
         match self {
-            Self::Full(full) => Some(&mut full.serving_stand_in_mut()?.wallet),
-            Self::Light(light) => Some(&mut light.wallet),
+            Self::Full(full) => full.serving_stand_in_mut(),
+            Self::Light(light) => Some(light),
         }
     }
 

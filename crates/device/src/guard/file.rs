@@ -31,7 +31,7 @@ pub(super) struct Record {
     /// The last send that she has accepted for a batch, since no block of hers shows that.
     pub batched: Option<Hash>,
     /// See [`kestrel_light::Record::FinalitySerial`]. A light wallet can hold a state root long before it learns what that
-    /// settles, so `finality` alone does not show that its folder is old. It is zero on a full node.
+    /// settles, so `finality` alone does not show that its folder is old. A full node has its stand-in's.
     pub finality_serial: u64,
 }
 

@@ -5,6 +5,7 @@
 //! caught up. A guard that is missing, torn or old itself shows nothing, so it never shortens a wait.
 //!
 //! Unless the device is waiting for it, the guard follows the data folder, also downwards. So a plain restart adds no wait.
+//! Only the finality serial never falls. The folder's is raised to it, so that every earlier backup stays below.
 
 mod file;
 
@@ -77,7 +78,7 @@ impl<D: Disk> Device<D> {
         {
             account.owner.note_certified_block(&*self.role.view(), block);
         }
-        let has_old_light_log = self.role.light().is_some() && record.finality_serial > self.finality_serial();
+        let has_old_light_log = self.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
         let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
         self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead, lost_batch });
         self.await_guarded_finality();
@@ -121,10 +122,10 @@ impl<D: Disk> Device<D> {
     /// Whether the wallet log's last block is a later one than the guard's.
     fn is_logged_after(&mut self, logged: BlockId, guarded: Option<BlockId>) -> io::Result<bool> {
         let Some(guarded) = guarded else { return Ok(true) };
-        if guarded == logged || guarded.seq < logged.seq {
+        if guarded == logged || guarded.seq < logged.seq && self.role.view().holds(&guarded) {
             return Ok(guarded != logged);
         }
-        // After a branch of hers has lost, she goes on from a lower sequence number.
+        // Sequence numbers do not say, since she goes on from a lower one after a branch of hers has lost.
         let (entries, network) = (self.read_wallet_log()?, self.role.network());
         Ok(entries.iter().any(|entry| matches!(entry, LogEntry::Signed { block, .. } if network.id(block) == guarded)))
     }
@@ -177,6 +178,9 @@ impl<D: Disk> Device<D> {
             return;
         }
         self.update_guarded_batch();
+        if let (Some(guard), Some(light)) = (&self.guard, self.role.serving_light_mut()) {
+            light.raise_finality_serial(guard.record.finality_serial);
+        }
         let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), self.checkpoint_in_folder());
         let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
         if let Some(block) = logged
@@ -197,18 +201,16 @@ impl<D: Disk> Device<D> {
 
     /// Records the device's finality, which is durable by then. Call it before a client is told of it.
     pub(crate) fn guard_finality(&mut self) {
-        let (shown, in_folder, serial) = (self.checkpoint_shown(), self.checkpoint_in_folder(), self.finality_serial());
+        let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
         let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
         let guarded = guard.record.finality.checkpoint_in(network);
         if guarded < shown || guarded > in_folder && !guard.is_ahead {
             guard.record.finality = Finality::at(network, shown);
         }
-        guard.record.finality_serial = serial;
+        if let Some(wallet) = self.role.wallet() {
+            guard.record.finality_serial = guard.record.finality_serial.max(wallet.finality_serial());
+        }
         guard.save(network);
-    }
-
-    fn finality_serial(&self) -> u64 {
-        self.role.light().map_or(0, |light| light.wallet.finality_serial())
     }
 
     /// The last checkpoint on which an answer of this role can rest.

@@ -6,7 +6,8 @@
 //! payment may be old if another disk has claimed it, or it is dated by a day which no request of this run has offered.
 //!
 //! Arrivals are ordered by their numbers, which mean nothing after a restart. So a request also records how many payments
-//! the wallet log had claimed, and which others had come. After a restart it takes any later payment that names it.
+//! the wallet log had claimed, and which others had come. After a restart it takes any later payment that names it,
+//! or that repays a part of it.
 
 mod open;
 
@@ -133,7 +134,8 @@ impl<D: Disk> Device<D> {
         }
         let id = view.id_of(number);
         let names = self.note(&id).and_then(|note| note.request);
-        let is_for_resumed_request = names == Some(request) && opening.is_resumed;
+        let is_for_request = names == Some(request) || repays_a_part;
+        let is_for_resumed_request = is_for_request && opening.is_resumed;
         let rank = owner.own_claims().rank(&id);
         let came_before = self.requests.open.came_before(opening, &id.hash, rank);
         let is_since_opening = !came_before && (number >= opening.first_number? || is_for_resumed_request);
@@ -144,7 +146,7 @@ impl<D: Disk> Device<D> {
         let leaves_no_trace = is_rejected && entry.state.moved == 0;
         let came_while_catching_up = self.requests.ready_from.is_none_or(|from| number < from);
         let needs_name = leaves_no_trace || came_while_catching_up;
-        let novelty = if !is_since_opening || was_claimed_before || needs_name && names != Some(request) {
+        let novelty = if !is_since_opening || was_claimed_before || needs_name && !is_for_request {
             Novelty::MaybeOld
         } else if !self.may_sign() {
             Novelty::NotKnownYet

@@ -21,6 +21,14 @@ fn guarded(kinds: &str) -> (Mesh, MemoryDisk) {
     (mesh, guard)
 }
 
+fn guarded_stand_in(kinds: &str) -> (Mesh, MemoryDisk) {
+    println!("{kinds}");
+    let (mut mesh, guard) = (new_node(kinds), MemoryDisk::default());
+    mesh[OWNER].open_guard(guard.clone(), &[]).unwrap();
+    mesh.cut_off(GATEWAY);
+    (mesh, guard)
+}
+
 fn start(mesh: &mut Mesh, disk: MemoryDisk, guard: &MemoryDisk) {
     mesh.start_from(OWNER, disk);
     mesh[OWNER].open_guard(guard.clone(), &[]).unwrap();
@@ -170,9 +178,7 @@ fn a_change_of_role_leaves_the_wait_for_the_guards_checkpoint() {
 
 #[test]
 fn what_a_stand_in_has_shown_as_final_is_guarded() {
-    let (mut mesh, guard) = (new_node("LGFl"), MemoryDisk::default());
-    mesh[OWNER].open_guard(guard.clone(), &[]).unwrap();
-    mesh.cut_off(GATEWAY);
+    let (mut mesh, guard) = guarded_stand_in("LGFl");
     let (send, backup) = back_up_before_finality(&mut mesh);
     assert!(mesh[OWNER].has_stand_in());
     start(&mut mesh, backup, &guard);
@@ -263,8 +269,8 @@ fn receives_are_not_signed_again_if_her_key_has_gone_on_without_them() {
 #[test]
 fn finality_under_a_root_that_the_backup_already_held_is_guarded() {
     let (kiosk, walker, stranger) = (4, 5, 6);
-    for is_restored in [false, true] {
-        let (mut mesh, guard) = guarded("LGllGll");
+    for (restores, has_stand_in) in (0..3).flat_map(|restores| [(restores, false), (restores, true)]) {
+        let (mut mesh, guard) = if has_stand_in { guarded_stand_in("LGFlGll") } else { guarded("LGllGll") };
         let send = pay_stall(&mut mesh);
         mesh.chain(&[kiosk, LEDGER, GATEWAY, STALL]);
         mesh.within(30, |mesh| mesh.is_final(kiosk, &send));
@@ -283,18 +289,50 @@ fn finality_under_a_root_that_the_backup_already_held_is_guarded() {
         mesh.within(30, |mesh| mesh.is_final(OWNER, &send));
         assert!(mesh[OWNER].keep_final());
 
-        if is_restored {
-            start(&mut mesh, backup, &guard);
+        assert_eq!(mesh[OWNER].has_stand_in(), has_stand_in);
+        for _ in 0..restores {
+            start(&mut mesh, backup.copy(), &guard);
             mesh.join(OWNER, stranger);
             assert_withheld(&mut mesh, &send);
             assert!(mesh[OWNER].keep_final());
         }
         restart(&mut mesh, &guard);
         mesh.join(OWNER, stranger);
-        if is_restored {
+        if restores > 0 {
             assert_withheld(&mut mesh, &send);
             see_final(&mut mesh, &send);
         }
         mesh.within(10, |mesh| mesh[OWNER].has_compared());
+    }
+}
+
+/// The backup ends in nine sends that then lose. She can repay only one, so the guard's block has a lower sequence number.
+#[test]
+fn a_backup_with_a_longer_dead_branch_leaves_the_guards_block() {
+    for kinds in KINDS {
+        let (mut mesh, guard) = guarded(kinds);
+        let other_phone = mesh.backup(OWNER);
+        let dead = Vec::from_iter((100..109).map(|cents| mesh.pay(OWNER, GATEWAY, cents)));
+        mesh.wait(1);
+        let backup = mesh.backup(OWNER);
+        mesh.start_from(OWNER, other_phone);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        mesh.within(200, |mesh| mesh[OWNER].may_sign());
+        let winner = mesh.pay(OWNER, GATEWAY, BALANCE - 100);
+        mesh.within(30, |mesh| mesh.is_final(OWNER, &winner));
+
+        start(&mut mesh, backup.copy(), &guard);
+        mesh.join(GATEWAY, OWNER);
+        mesh.wait(300);
+        let repayment = mesh[OWNER].owner().unwrap().last_logged().unwrap();
+        assert!(repayment.seq < dead[8].seq);
+
+        for _ in 0..2 {
+            start(&mut mesh, backup.copy(), &guard);
+            mesh.wait(1);
+            assert_eq!(mesh[OWNER].owner().unwrap().later_block(), Some(repayment));
+        }
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(200, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
     }
 }

@@ -130,10 +130,10 @@ impl LightWallet {
         self.finality_serial
     }
 
-    /// Raises that, and returns its record.
-    pub fn next_finality_serial(&mut self) -> Record {
-        self.finality_serial = self.finality_serial.saturating_add(1);
-        Record::FinalitySerial(self.finality_serial)
+    /// Changes that, and returns its record.
+    pub fn set_finality_serial(&mut self, serial: u64) -> Record {
+        self.finality_serial = serial;
+        Record::FinalitySerial(serial)
     }
 
     /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.

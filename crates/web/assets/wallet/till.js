@@ -71,7 +71,8 @@ function returnUntil(left) {
 export function till(request, { watch, left }) {
   const { key, amount } = request;
   if (!key) return beginSale(amount ?? null);
-  returnUntil(left);
+  // A served sale comes here if the node has lost its payment.
+  if (unfinished(key)) returnUntil(left);
   const [code, progress, others, copy] = [h("div.stack"), h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
   const showUnknown = () => show(progress, note("care", "unknown", t("advice-unknown")));
   /** @param {Arrival} arrival */
