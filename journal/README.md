@@ -365,3 +365,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A refused approval barred restoring the books](refused-approval.md) |
 | | [One flipped bit dropped other accounts' closing orders](rotten-closing-order.md) |
 | | [A backup of an old disk could drop a kiosk's second record](second-record-in-a-backup.md) |
+| | [A recall from before the upgrade took a later grant](earlier-recall-takes-a-later-grant.md) |
+| | [An exclusion ended, or was bypassed, with no decision](exclusions-that-ended.md) |
+| | [A programme paid a household's other account](holds-that-ended.md) |
+| | [The ledger could not be restored from a folder that had the books too](two-backups-in-one-folder.md) |

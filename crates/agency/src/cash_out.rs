@@ -355,8 +355,7 @@ fn claimed_cents(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Address, u64> {
 fn blocks_before_any_handover(lattice: &Lattice<impl BlockStore>) -> u32 {
     let Some(last) = last_before_any_handover(lattice.network()) else { return u32::MAX };
     let agency = lattice.account(&lattice.network().agency_address());
-    let heads = (1..=last.min(lattice.last_checkpoint().0)).rev().flat_map(|number| lattice.heads_anchored_by(number));
-    heads.map(|at| lattice.fields(at)).find(|head| Some(head.account) == agency).map_or(0, |head| head.seq + 1)
+    agency.map_or(0, |agency| lattice.anchored_as_of(agency, last))
 }
 
 /// The last such checkpoint, if there has been a handover. An honest retirement after it may be of a hand-in that is now void.

@@ -108,8 +108,14 @@ fn books_of_version_4_keep_their_statuses_corrections_and_bank_accounts() {
     db.pragma_update(None, "user_version", 4).unwrap();
     let text = |account| address(account).to_string();
     let rows = [(1, "ok", None), (2, "ok", Some(1)), (3, "excluded", Some(1)), (4, "doubtful", Some(1))];
-    for (account, status, twin) in rows.into_iter().chain([(5, "replaced", None), (6, "ok", None)]) {
-        let (id_number, doubt) = (if account < 5 { "111" } else { "555" }, twin.map(|_| "id-number"));
+    let replaced = [(5, "replaced", None), (6, "ok", None), (7, "replaced", None), (8, "excluded", Some(7))];
+    for (account, status, twin) in rows.into_iter().chain(replaced) {
+        let id_number = match account {
+            ..5 => "111",
+            5..7 => "555",
+            7.. => "777",
+        };
+        let doubt = twin.map(|_| "id-number");
         let insert =
             "INSERT INTO households VALUES (NULL, ?, ?, ?, 'Mended', ?, '', '', 2, 0, ?, ?, ?, NULL, NULL, '', '')";
         db.execute(insert, (text(account), text(9), account.min(5), id_number, status, doubt, twin.map(text))).unwrap();
@@ -118,11 +124,12 @@ fn books_of_version_4_keep_their_statuses_corrections_and_bank_accounts() {
     drop(db);
 
     let mut books = Books::open(&folder.path().join(FILE)).unwrap();
-    books.set_closings(&[(address(5), Some(address(6)))].into()).unwrap();
+    books.set_closings(&[5, 7].map(|old| (address(old), Some(address(old + 1)))).into()).unwrap();
     books.import(&list(9, [(1, household("Mistyped|111||")), (6, household("Heir|555||"))]), false).unwrap();
     let all = books.stalls(&(1..7).map(|it| (address(it), Some(address(9)))).collect(), Address([0; 32])).unwrap();
     let statuses = Vec::from_iter(all.values().map(|household| household.status));
     assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Excluded, Status::Doubtful, Status::Replaced, Status::Ok]);
+    assert_eq!(books.household(&address(8)).unwrap().unwrap().status, Status::Excluded);
     let [first, heir] = [1, 6].map(|account| &all[&address(account)].details);
     assert_eq!([&first.name, &first.bank, &heir.name], ["Mended", "777", "Heir"]);
 }
@@ -356,4 +363,52 @@ fn a_duplicate_under_another_name_is_found_by_a_number_that_many_share() {
         books.decide(&asked.household.address.parse().unwrap(), !is_duplicate, 1).unwrap();
     }
     assert_eq!(books.tally().unwrap().households, 5, "she is paid twice");
+}
+
+/// Each decision is about an account, in this order. Account 1 is then closed to `heir`, or to the agency.
+fn decided_and_closed(records: &[&str], decisions: &[(u8, bool)], heir: Option<u8>) -> (Books, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    books.import(&list(99, (1..).zip(records.iter().map(|text| household(text)))), false).unwrap();
+    for &(account, is_paid) in decisions {
+        books.decide(&address(account), is_paid, 1).unwrap();
+    }
+    books.set_closings(&[(address(1), heir.map(address))].into()).unwrap();
+    (books, folder)
+}
+
+#[test]
+fn joining_two_excluded_accounts_brings_back_no_earlier_decision_to_pay() {
+    let (books, _folder) = decided_and_closed(&["Amal|1234||"; 2], &[(2, true), (1, false), (2, false)], Some(2));
+    assert_eq!(books.household(&address(2)).unwrap().unwrap().status, Status::Excluded);
+}
+
+#[test]
+fn an_exclusion_that_a_closing_has_ended_clears_no_other_twin() {
+    let records = ["Amal|||Ford", "Amal|1234||Camp", "Amal|1234||Ford"];
+    let (books, _folder) = decided_and_closed(&records, &[(3, false)], Some(3));
+    assert_eq!(books.tally().unwrap().households, 1);
+}
+
+#[test]
+fn an_excluded_twin_that_is_closed_to_the_agency_stays_a_twin() {
+    let (books, _folder) = decided_and_closed(&["Amal|1234||"; 2], &[(1, false), (2, true)], None);
+    assert_eq!(books.twins().unwrap()[&address(2)], [address(1)]);
+}
+
+#[test]
+fn an_excluded_households_earlier_account_is_held_back_though_it_has_no_record() {
+    let (mut books, _folder) = decided_and_closed(&["Amal|||"], &[(1, false)], None);
+    books.set_closings(&[(address(9), Some(address(8))), (address(8), Some(address(1)))].into()).unwrap();
+    assert!(books.held_back().unwrap().into_keys().eq([1, 8, 9].map(address)));
+}
+
+#[test]
+fn a_paid_namesake_hides_no_record_that_is_excluded_or_closed_to_the_agency() {
+    for (decisions, closed) in [(&[(2, false)][..], 9), (&[], 2)] {
+        let (mut books, _folder) = decided_and_closed(&["Ali|111||", "Ali|222||", "Ali|||"], decisions, None);
+        books.set_closings(&[(address(closed), None)].into()).unwrap();
+        books.decide(&address(3), true, 1).unwrap();
+        assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(2).to_string()));
+    }
 }

@@ -1,9 +1,11 @@
 //! One file of grants after another, against the agency's chain and wallet log. `{1}` stands for the address of account 1.
 
+use std::collections::BTreeMap;
+
 use kestrel_agency::catalogue::{Catalogue, LookAlike};
 use kestrel_agency::grants::{Fault, GrantFile, Kind, Name, Outcome, Round};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
+use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
 use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder};
 use kestrel_wallet::succession::OrderedClosings;
 use kestrel_wallet::{LogEntry, Owner};
@@ -16,6 +18,7 @@ struct Agency {
     first_seq: u32,
     /// Each account that it has ordered closed, and the heir.
     ordered: Vec<(usize, usize)>,
+    twins: BTreeMap<Address, Vec<Address>>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -33,6 +36,7 @@ impl Agency {
             index: NameIndex::default(),
             first_seq: town.heads[0].seq + 1,
             ordered: Vec::new(),
+            twins: BTreeMap::new(),
             town,
         }
     }
@@ -61,7 +65,7 @@ impl Agency {
             confirmed,
             payees,
             held_back: Default::default(),
-            twins: Default::default(),
+            twins: self.twins.clone(),
             has_lost_records: false,
             is_screened: false,
             unnamed_from: Some(self.first_seq),
@@ -340,6 +344,15 @@ fn so_is_one_for_an_heir_whose_closing_is_only_ordered() {
 }
 
 #[test]
+fn so_it_stays_though_the_heir_is_to_be_closed_to_the_agency() {
+    let mut agency = Agency::new();
+    agency.pay("{1},50,a", "");
+    agency.close(1, 2);
+    agency.ordered = vec![(2, 0), (3, 0)];
+    assert_eq!(agency.pay("{2},50,a {3},50,a", ""), run(&[3], &[], &[(2, Fault::PaidOtherAccount(50))]));
+}
+
+#[test]
 fn a_file_with_a_closed_account_and_its_heir_pays_only_the_heir() {
     let (mut agency, file) = (Agency::new(), "{1},50,a {2},50,a");
     agency.close(1, 2);
@@ -353,6 +366,14 @@ fn the_heir_of_an_account_that_an_earlier_version_paid_is_held_back() {
     let mut agency = Agency::new();
     agency.pay_unnamed("May", 1, 50, "a");
     agency.close(1, 2);
+    assert_eq!(agency.pay("{2},50,a", ""), run(&[], &[], &[(2, Fault::PaidBeforeUpgrade)]));
+}
+
+#[test]
+fn so_is_its_twin() {
+    let mut agency = Agency::new();
+    agency.pay_unnamed("May", 1, 50, "a");
+    agency.twins.insert(agency.town.heads[2].account, vec![agency.town.heads[1].account]);
     assert_eq!(agency.pay("{2},50,a", ""), run(&[], &[], &[(2, Fault::PaidBeforeUpgrade)]));
 }
 

@@ -26,7 +26,7 @@ impl FromIterator<(Address, Address)> for OrderedClosings {
 /// The accounts that closings join to a payee.
 #[derive(Default)]
 pub struct Succession {
-    /// Its heir, that one's heir, and so on.
+    /// Its heir, that one's heir, and so on, short of the agency.
     pub heirs: Vec<Address>,
     /// Every other account whose money ends where the payee's does.
     pub others: BTreeSet<Address>,
@@ -39,11 +39,13 @@ impl Succession {
             Some(heir) => Some(lattice.address(heir)),
             None => ordered.heirs.get(account).copied(),
         };
-        let heirs = Vec::from_iter(std::iter::successors(heir_of(payee), heir_of).take(MOST_HEIRS));
-        // Accounts that are closed to the agency have nothing to do with each other.
-        if *heirs.last().unwrap_or(payee) == lattice.network().agency_address() {
+        // Accounts that are closed to the agency have nothing to do with each other, but each still has its earlier phones.
+        let agency = lattice.network().agency_address();
+        if *payee == agency {
             return Self::default();
         }
+        let line = std::iter::successors(heir_of(payee), heir_of).take(MOST_HEIRS);
+        let heirs = Vec::from_iter(line.take_while(|heir| *heir != agency));
         let (mut others, mut unread) = (BTreeSet::new(), vec![*heirs.last().unwrap_or(payee)]);
         while let Some(heir) = unread.pop() {
             if others.insert(heir) {

@@ -261,10 +261,10 @@ impl Books {
         let entries = self.list(&query, [], Entry::read)?.into_iter().map(|it| (it.address.clone(), it)).collect();
         let closings = BTreeMap::from_iter(self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?);
         let mut decisions = BTreeMap::<String, Vec<_>>::new();
-        let query = "SELECT address, is_paid, twins FROM decisions ORDER BY id";
-        for (address, is_paid, twins) in self.list(query, [], |row| <(_, _, String)>::try_from(row))? {
+        let query = "SELECT address, is_paid, twins, time = 0 FROM decisions ORDER BY id";
+        for (address, is_paid, twins, is_migrated) in self.list(query, [], |row| <(_, _, String, _)>::try_from(row))? {
             let twins = twins.split_whitespace().map(str::to_owned).collect();
-            decisions.entry(address).or_default().push(Decision { is_paid, twins });
+            decisions.entry(address).or_default().push(Decision { is_paid, twins, is_migrated });
         }
         Ok(Facts { entries, closings, decisions })
     }

@@ -175,6 +175,15 @@ impl Books {
         self.held_back().map(drop)
     }
 
+    /// The same for the part that decides whom a round pays.
+    pub fn check_register(&self) -> Result<()> {
+        let _reading = self.one_moment()?;
+        for table in ["records", "corrections", "decisions", "registrars", "households", "names"] {
+            self.check_integrity(table)?;
+        }
+        index::check(&self.db)
+    }
+
     /// Of the table with this name, or with a number, of all.
     fn check_integrity(&self, table: &str) -> Result<()> {
         let verdict: String = self.db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;

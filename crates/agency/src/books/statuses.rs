@@ -8,12 +8,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_lattice::debts::MOST_HEIRS;
+
 use super::index::Entry;
 use super::likeness::{Key, Likeness};
 use super::{Household, Status};
 
-/// A record is compared with so many of the paid ones that share a key, and with any that shares its name too. A whole village
-/// may give one phone number, and each comparison takes a decision.
+/// A record is compared with so many of the paid ones that share a key, with as many that are excluded or closed, and with any that
+/// shares its name too. A whole village may give one phone number, and each comparison takes a decision.
 const MOST_COMPARED: usize = 4;
 
 /// All that the statuses depend on.
@@ -30,6 +32,8 @@ pub(super) struct Decision {
     pub is_paid: bool,
     /// The accounts that its account was known to look like.
     pub twins: Vec<String>,
+    /// It is the status that version 4 had stored, in view of all the closings until then.
+    pub is_migrated: bool,
 }
 
 /// The outcome for each account in [`Facts::entries`]. All others are in order.
@@ -67,6 +71,7 @@ struct Judging<'a> {
     /// A stall's owner may have a household too, so the keys of stalls are kept apart.
     first_with: BTreeMap<(Kind, Key), Vec<usize>>,
     first_paid_with: BTreeMap<(Kind, Key), Vec<usize>>,
+    first_barred_with: BTreeMap<(Kind, Key), Vec<usize>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,10 +91,16 @@ impl Statuses {
             originals: Vec::new(),
             first_with: BTreeMap::new(),
             first_paid_with: BTreeMap::new(),
+            first_barred_with: BTreeMap::new(),
         };
         let mut outcome = Self::default();
         for at in 0..successions.len() {
             judging.judge(at, &mut outcome);
+        }
+        for account in facts.closings.keys().filter(|account| !facts.entries.contains_key(*account)) {
+            if let Some(&status) = facts.recorded_heir(account).and_then(|heir| outcome.held_back.get(heir)) {
+                outcome.held_back.insert(account.clone(), status);
+            }
         }
         outcome
     }
@@ -137,6 +148,12 @@ impl Facts {
         successions
     }
 
+    /// An account with no record belongs to its first heir that has one.
+    fn recorded_heir<'a>(&'a self, account: &'a String) -> Option<&'a String> {
+        let line = std::iter::successors(Some(account), |account| self.closings.get(*account)?.as_ref());
+        line.take(MOST_HEIRS + 1).find(|heir| self.entries.contains_key(*heir))
+    }
+
     /// Only for the keys that the parties to a closing look for.
     fn first_holders(&self) -> FirstHolders<'_> {
         let parties = self.closings.iter().filter_map(|(old, heir)| Some([old, heir.as_ref()?])).flatten();
@@ -152,20 +169,21 @@ impl Facts {
         holders
     }
 
-    /// Those about its latest account come first, and of those the latest.
     fn decisions_about(&self, succession: &Succession) -> impl Iterator<Item = &Decision> {
-        succession
-            .accounts
-            .iter()
-            .filter_map(|entry| self.decisions.get(&entry.address))
-            .flat_map(|all| all.iter().rev())
+        succession.accounts.iter().filter_map(|entry| self.decisions.get(&entry.address)).flatten()
     }
 
     /// Whether a person has decided that it is paid, or that it is not.
     fn decision(&self, succession: &Succession) -> Option<bool> {
-        // A duplicate that was excluded, and then closed to its original, takes nothing from the original.
-        let is_outdated = |decision: &Decision| !decision.is_paid && succession.has_any(&decision.twins);
-        self.decisions_about(succession).find(|decision| !is_outdated(decision)).map(|decision| decision.is_paid)
+        for (at, entry) in succession.accounts.iter().enumerate() {
+            let Some(decision) = self.latest_decision(entry) else { continue };
+            // A duplicate that was excluded, and then joined to its original, has the original's status.
+            let joined_since = if decision.is_migrated { &succession.accounts[..at] } else { &succession.accounts };
+            if decision.is_paid || !decision.twins.iter().any(|twin| has(joined_since, twin)) {
+                return Some(decision.is_paid);
+            }
+        }
+        None
     }
 
     /// Whether a person's latest word about any two of their accounts is that they are two households.
@@ -188,11 +206,11 @@ impl Facts {
     }
 
     /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
-    /// counts only until it is reversed.
+    /// counts only while it is in force.
     fn were_compared(&self, one: &Succession, other: &Succession) -> bool {
         [(one, other), (other, one)].into_iter().any(|(decided, twin)| {
-            let is_paid = self.decision(decided) == Some(true);
-            self.decisions_about(decided).any(|it| (it.is_paid || !is_paid) && twin.has_any(&it.twins))
+            let is_excluded = self.decision(decided) == Some(false);
+            self.decisions_about(decided).any(|it| (it.is_paid || is_excluded) && twin.has_any(&it.twins))
         })
     }
 }
@@ -315,18 +333,20 @@ impl Judging<'_> {
         let likenesses = Vec::from_iter(succession.accounts.iter().map(|entry| Likeness::of(&entry.details)));
         let twins = self.twins(kind, &likenesses);
         let verdict = self.verdict(succession, &twins);
-        self.statuses.push(verdict.status);
+        let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
+        self.statuses.push(status);
         self.note_duplicates(at, &twins, outcome);
         for key in likenesses.iter().flat_map(Likeness::filed_under) {
-            if verdict.status == Status::Ok {
-                let holders = self.first_paid_with.entry((kind, key.clone())).or_default();
+            if status != Status::Doubtful {
+                let holders =
+                    if status == Status::Ok { &mut self.first_paid_with } else { &mut self.first_barred_with };
+                let holders = holders.entry((kind, key.clone())).or_default();
                 if holders.len() < MOST_COMPARED && !holders.contains(&at) {
                     holders.push(at);
                 }
             }
             self.first_with.entry((kind, key)).or_insert_with(|| vec![at]);
         }
-        let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
         if matches!(status, Status::Doubtful | Status::Excluded) {
             outcome.held_back.extend(succession.accounts.iter().map(|entry| (entry.address.clone(), status)));
         }
@@ -340,7 +360,7 @@ impl Judging<'_> {
     fn twins(&self, kind: Kind, likenesses: &[Likeness]) -> Vec<(usize, &'static str)> {
         let keys = Vec::from_iter(likenesses.iter().flat_map(Likeness::looks_for).map(|key| (kind, key)));
         let mut twins = Vec::new();
-        for holders in [&self.first_paid_with, &self.first_with] {
+        for holders in [&self.first_paid_with, &self.first_with, &self.first_barred_with] {
             for key in &keys {
                 for &twin in holders.get(key).into_iter().flatten() {
                     if twins.iter().all(|(known, _)| *known != twin) {

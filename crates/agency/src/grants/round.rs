@@ -172,16 +172,11 @@ impl Round {
         if !paid.is_empty() {
             return Some(Fault::PaidOtherAccount(total_cents(&paid)));
         }
-        if self
-            .twins
-            .get(&to)
-            .into_iter()
-            .flatten()
-            .any(|twin| !record.payments(&self.programme.series(), twin).is_empty())
-        {
+        let twins = self.twins.get(&to).map_or(&[][..], Vec::as_slice);
+        if twins.iter().any(|twin| !record.payments(&self.programme.series(), twin).is_empty()) {
             return Some(Fault::PaidTwin);
         }
-        let unnamed = others.iter().flat_map(|other| record.unnamed_payments(other)).map(|payment| payment.seq);
+        let unnamed = others.iter().chain(twins).flat_map(|other| record.unnamed_payments(other)).map(|it| it.seq);
         match (unnamed.chain(last_unnamed).max(), self.unnamed_from) {
             (Some(last), Some(first)) if last >= first => Some(Fault::PaidBeforeUpgrade),
             _ if self.has_lost_records => Some(Fault::LostRecords),

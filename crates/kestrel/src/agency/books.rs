@@ -16,9 +16,14 @@ const BACKUP: &str = "books.backup";
 const DRAFT: &str = ".books.draft";
 const LONGEST: Duration = Duration::from_secs(3600);
 
-/// Whether a backup's folder is of the books, and not of a ledger.
+/// Whether a folder has a backup of the books.
 pub fn is_backup(folder: &Path) -> bool {
     folder.join(BACKUP).exists()
+}
+
+/// Whether a data folder has books, or is that of an agency's node which has lost them.
+pub fn are_in(data: &Path) -> bool {
+    data.join(kestrel_agency::books::FILE).exists() || is_agency(data)
 }
 
 /// Whether the agency's node runs in this data folder.

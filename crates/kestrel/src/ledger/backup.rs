@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Address;
-use kestrel_ledger::Sqlite;
+use kestrel_ledger::{DatabaseError, Sqlite};
 use kestrel_store::Folder;
 
 use super::{Place, read};
@@ -62,6 +62,8 @@ pub fn back_up(Backup { to, after, through, place }: &Backup) -> Result<()> {
 pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> Result<()> {
     if let (Some(from), Some(data)) = (from, &place.data)
         && books::is_backup(from)
+        // One folder may have both backups. The ledger's data folder has no books.
+        && (books::are_in(data) || matches!(Sqlite::in_folder(from), Err(DatabaseError::Missing(_))))
     {
         return books::restore(from, data);
     }

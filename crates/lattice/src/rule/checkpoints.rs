@@ -191,6 +191,12 @@ impl<S: BlockStore> Lattice<S> {
         heads
     }
 
+    /// How many of an account's blocks were anchored up to a checkpoint. This reads back to the last that has a head of it.
+    pub fn anchored_as_of(&self, account: Acct, number: u64) -> u32 {
+        let heads = (1..=number.min(self.last_checkpoint().0)).rev().flat_map(|number| self.heads_anchored_by(number));
+        heads.map(|at| self.fields(at)).find(|head| head.account == account).map_or(0, |head| head.seq + 1)
+    }
+
     /// The lowest number that the ledger signed twice. No checkpoint from there on starts to count.
     pub fn equivocation(&self) -> Option<u64> {
         self.checkpoints.equivocation

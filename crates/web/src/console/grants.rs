@@ -194,6 +194,8 @@ pub(super) async fn pay(
     headers: HeaderMap,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    console.office.books(|books, _| books.check_register()).await?;
     let paying = console.paying.clone().lock_owned().await;
     let plan = Plan::of(&console, &terms, file.clone()).await?;
     shown::check(&headers, &plan.digest())?;

@@ -6,23 +6,22 @@
 //!
 //! The ledger tells the agency's node which orders its entries hold, so a node on an old disk learns of later ones.
 
+mod files;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_lattice::{
-    Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, Network, SecretKey, Unclosable,
+    Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, SecretKey, Unclosable,
 };
-use kestrel_store::{Disk, Error, RecordLog, Records};
+use kestrel_store::{Disk, Error};
 use kestrel_sync::Peer;
 
+use self::files::{mend, read, save};
 use crate::any_role::AnyRole;
 use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
 use crate::{Context, Device, Message, Offence};
 
-/// Each has all the orders. A damaged order may have corrected any before it, so one file alone could not be trusted after that.
-const FILES: [&str; 2] = ["closing-instructions.log", "closing-instructions-copy.log"];
-/// Up to folder format 9, orders had no terms. Nothing is added to this file.
-const FILE_WITHOUT_TERMS: &str = "closing-orders.log";
 /// An order lapses after so many checkpoints, which is a week for a busy ledger.
 const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
 
@@ -106,8 +105,9 @@ struct Link {
 }
 
 impl ClosingOrders {
-    pub fn open(disk: &mut impl Disk, network: &Network, key: &SecretKey) -> Result<Self, Error> {
-        let (trusted, is_damaged) = read(disk, network, key)?;
+    pub fn open<D: Disk>(disk: &mut D, role: &AnyRole<D>, key: &SecretKey) -> Result<Self, Error> {
+        let AnyRole::Full(full) = role else { return Ok(Self::default()) };
+        let (trusted, is_damaged) = read(disk, &full.lattice, key)?;
         if is_damaged {
             tracing::error!(
                 "the log of closing orders is damaged: give again each order that the list of closings lacks"
@@ -343,91 +343,6 @@ impl Link {
     }
 }
 
-/// The stored orders, and whether any is lost.
-fn read(disk: &mut impl Disk, network: &Network, key: &SecretKey) -> Result<(Vec<ClosingInstruction>, bool), Error> {
-    let copies = read_copies(disk)?;
-    let stored = best_of(&copies);
-    if stored.after_damage.is_some() {
-        return Ok((trusted(stored).to_vec(), true));
-    }
-    let earlier = RecordLog::read(disk, FILE_WITHOUT_TERMS)?;
-    let orders = [&with_terms(trusted(&earlier).to_vec(), network, key), trusted(stored)].concat();
-    Ok((orders, earlier.after_damage.is_some()))
-}
-
-fn read_copies(disk: &mut impl Disk) -> Result<[Records<ClosingInstruction>; 2], Error> {
-    Ok([RecordLog::read(disk, FILES[0])?, RecordLog::read(disk, FILES[1])?])
-}
-
-/// The one with more orders that can be trusted. A missing copy must not hide the damage to the other.
-fn best_of<T>([one, other]: &[Records<T>; 2]) -> &Records<T> {
-    std::cmp::max_by_key(one, other, |copy| {
-        let is_damaged = copy.after_damage.is_some();
-        (trusted(copy).len(), !is_damaged && !copy.sound.is_empty(), is_damaged)
-    })
-}
-
-/// The orders that no damaged one can have corrected.
-fn trusted<T>(file: &Records<T>) -> &[T] {
-    file.after_damage.as_ref().unwrap_or(&file.sound)
-}
-
-/// Rewrites each of [`FILES`] that is damaged, or that a crash has left behind the other.
-fn mend(disk: &mut impl Disk) -> Result<(), ClosingRefusal> {
-    let copies = read_copies(disk).map_err(|_| ClosingRefusal::StorageFull)?;
-    let best = best_of(&copies);
-    if best.after_damage.is_some() {
-        disk.remove(FILE_WITHOUT_TERMS);
-    }
-    for (name, copy) in FILES.into_iter().zip(&copies) {
-        if copy.after_damage.is_some() || copy.sound != trusted(best) {
-            let mut file = RecordLog::open_damaged(disk, name.into()).map_err(|_| ClosingRefusal::StorageFull)?;
-            file.replace(disk, trusted(best)).map_err(|_| ClosingRefusal::StorageFull)?;
-        }
-    }
-    Ok(())
-}
-
-/// An earlier version's recall looks like any order to close to the agency. So each of those becomes a recall, unless it
-/// corrects another heir. If its account is in use, a person must give it again.
-fn with_terms(orders: Vec<(Address, ClosingOrder)>, network: &Network, key: &SecretKey) -> Vec<ClosingInstruction> {
-    let (mut instructions, mut have_other_heirs) = (Vec::new(), BTreeSet::new());
-    for (account, order) in orders {
-        if order.heir != network.agency_address() {
-            have_other_heirs.insert(account);
-        }
-        instructions.push(if have_other_heirs.contains(&account) {
-            ClosingInstruction::without_terms(account, order)
-        } else {
-            ClosingInstruction::sign(
-                network,
-                key,
-                account,
-                order,
-                ClosingTerms { given: 0, uncollected: Some(u64::MAX) },
-            )
-        });
-    }
-    instructions
-}
-
-fn save<D: Disk>(cx: &mut Context<D>, orders: &[ClosingInstruction]) -> Result<(), ClosingRefusal> {
-    // Opening a damaged log would cut off the later orders, and so bring back those that they have corrected.
-    mend(&mut cx.disk)?;
-    let mut append = |name: &str| {
-        let (mut file, _) = RecordLog::open::<ClosingInstruction>(&mut cx.disk, name.into())?;
-        file.append(orders)?;
-        cx.note_sync(file.sync());
-        Ok::<_, Error>(())
-    };
-    append(FILES[0]).map_err(|_| ClosingRefusal::StorageFull)?;
-    // The orders stand now, so they must not be reported as refused. A copy without them could bring a corrected heir back.
-    if append(FILES[1]).is_err() {
-        cx.disk.remove(FILES[1]);
-    }
-    Ok(())
-}
-
 /// Leaves out the recalls that no longer hold here, since one would reach the ledger ahead of the blocks that show that.
 fn send_orders<D>(
     lattice: &Lattice<impl BlockStore>,
@@ -487,57 +402,5 @@ impl<D: Disk> Device<D> {
     /// On the ledger, the orders that have come since the last call. The agency has signed each.
     pub fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> {
         std::mem::take(&mut self.closing_orders.orders).into_values().collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kestrel_lattice::town::Town;
-    use kestrel_store::{File, MemoryDisk};
-
-    use super::*;
-
-    fn flip(disk: &mut MemoryDisk, file: &str, byte: usize) {
-        disk.tamper(|name, bytes, _| {
-            if name == file {
-                bytes[byte] ^= 1;
-            }
-        });
-    }
-
-    #[test]
-    fn a_changed_bit_in_either_copy_costs_no_order_and_one_in_both_brings_no_corrected_heir_back() {
-        let (town, mut disk) = (Town::new(&[0, 5, 5, 5]), MemoryDisk::default());
-        let (network, key, address) = (&town.fixture.network, &town.keys[0], |at: usize| town.heads[at].account);
-        let orders = [(1, 2), (3, 2), (3, 4)].map(|(at, heir)| {
-            let order = ClosingOrder::sign(network, key, address(at), address(heir), 99);
-            ClosingInstruction::without_terms(address(at), order)
-        });
-        let (mut file, _) = RecordLog::open::<ClosingInstruction>(&mut disk, FILES[0].into()).unwrap();
-        file.replace(&mut disk, &orders).unwrap();
-        mend(&mut disk).unwrap();
-        let len = disk.open(FILES[0]).unwrap().bytes().len();
-        for byte in 0..len {
-            let mut disk = disk.copy();
-            for damaged in FILES {
-                flip(&mut disk, damaged, byte);
-                assert_eq!(read(&mut disk, network, key).unwrap(), (orders.into(), false), "{damaged}, byte {byte}");
-                mend(&mut disk).unwrap();
-            }
-        }
-        FILES.into_iter().for_each(|file| flip(&mut disk, file, len - 20));
-        assert_eq!(read(&mut disk, network, key).unwrap(), (Vec::new(), true));
-        mend(&mut disk).unwrap();
-        assert_eq!(read(&mut disk, network, key).unwrap().0, []);
-    }
-
-    #[test]
-    fn an_earlier_versions_order_to_close_to_the_agency_spares_an_account_in_use() {
-        let town = Town::new(&[0, 5, 5, 5]);
-        let (network, key, address) = (&town.fixture.network, &town.keys[0], |at: usize| town.heads[at].account);
-        let order = |(at, heir)| (address(at), ClosingOrder::sign(network, key, address(at), address(heir), 99));
-        let orders = with_terms([(1, 0), (2, 0), (3, 1), (4, 1), (4, 0)].map(order).into(), network, key);
-        assert!(orders.iter().all(|order| order.is_authentic(network)));
-        assert_eq!(town.lattice.outdated_recalls(&orders), [address(2)].into());
     }
 }
