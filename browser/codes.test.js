@@ -65,6 +65,7 @@ test("a restarted phone catches up, pays and gets its receipt through cameras al
   await resident.ready();
 
   await tap(till, "Next");
+  await sees(till, ".request", "kestrel:");
   await film(rig, till);
   await tap(purse, /^Pay$/);
   await tap(purse, "Scan a code");
@@ -123,4 +124,21 @@ test("a damaged, foreign or oversized code gets its own message", async (t) => {
     await tap(till, "Back");
     await sees(till, "main", "Not paid yet");
   }
+});
+
+test("a camera that is busy at first is tried again", async (t) => {
+  const [rig, resident, stall] = await apart(t, [1, 2]);
+  const [purse, till] = await Promise.all([rig.open(resident.link), rig.open(stall.link)]);
+  await tap(till, "Get paid");
+  await ask(till, "12.50");
+  await film(rig, till);
+  await purse.evaluate(() => {
+    navigator.mediaDevices.getUserMedia = () => {
+      delete navigator.mediaDevices.getUserMedia;
+      return Promise.reject(new DOMException("busy", "NotReadableError"));
+    };
+  });
+  await tap(purse, /^Pay$/);
+  await tap(purse, "Scan a code");
+  await sees(purse, "button.sign:enabled", "12.50");
 });

@@ -473,6 +473,21 @@ fn a_retry_is_no_loss_though_its_payer_and_its_witness_stay_away() {
     assert_eq!(lost_without_the_payer(&mut mesh, true), 0, "a retried payment is a loss");
 }
 
+/// Only his own discharge clears him, and a standing does not say which debts it is for.
+#[test]
+#[should_panic(expected = "his next payment is risky")]
+fn a_stall_whose_loss_has_ended_accepts_its_payer() {
+    let mut mesh = Mesh::new("LGlll");
+    assert_eq!(lost_without_the_payer(&mut mesh, true), 0);
+    mesh.cut_off(STALL);
+    mesh.join(PAYER, STALL);
+    mesh.wait(90);
+    let next = mesh.pay(PAYER, STALL, 1);
+    mesh.wait(10);
+    let advice = rows(&mut mesh, STALL).into_iter().find(|row| row.id == next).unwrap().advice.unwrap().1;
+    assert_ne!(advice, kestrel_wallet::history::Advice::Risky, "his next payment is risky");
+}
+
 #[test]
 fn an_order_that_has_lost_twice_is_repaid_once() {
     for (kinds, purchases) in KINDS.into_iter().flat_map(|kinds| [(kinds, 1), (kinds, 2)]) {

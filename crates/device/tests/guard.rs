@@ -1,6 +1,7 @@
 //! A guard on a second disk shows that the device's own disk is an old one.
 
 use kestrel_lattice::BlockId;
+use kestrel_light::Lookup;
 use kestrel_store::MemoryDisk;
 use kestrel_wallet::Readiness;
 
@@ -121,4 +122,32 @@ fn a_guard_of_format_9_stops_an_old_disk() {
     mesh.chain(&[LEDGER, GATEWAY, PAYER]);
     mesh.wait(200);
     assert_eq!(mesh[PAYER].readiness(), Some(Readiness::MissingBlocks));
+}
+
+/// Whether a full node on an old disk denies its owner's payment, whose witness is away.
+fn denies_lost_payment(is_guard_old: bool) -> bool {
+    let (mut mesh, guard) = (Mesh::new("LGFF"), MemoryDisk::default());
+    mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
+    let (backup, old_guard) = (mesh.backup(PAYER), guard.copy());
+    mesh.join(PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, 700);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+
+    mesh.start_from(PAYER, backup);
+    mesh[PAYER].open_guard(if is_guard_old { old_guard } else { guard }, &[]).unwrap();
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.wait(200);
+    mesh[PAYER].may_answer_look_ups() && mesh[PAYER].look_up_payment(&send) == Lookup::Absent
+}
+
+#[test]
+fn an_old_disk_denies_no_payment_that_it_has_lost() {
+    assert!(!denies_lost_payment(false));
+}
+
+/// The node and all in its reach are then just as if the payment had never been signed.
+#[test]
+#[should_panic(expected = "a saved payment is denied")]
+fn nor_does_it_deny_one_with_an_old_guard() {
+    assert!(!denies_lost_payment(true), "a saved payment is denied");
 }

@@ -367,6 +367,44 @@ fn a_request_takes_a_payment_that_came_while_the_stall_was_off() {
     }
 }
 
+/// A payment with no note is claimed while a request is open, and the stall restarts. Says whether she can then count it.
+/// If it `is_old`, she has had it on a lost disk, and her receive never left.
+fn can_count_by_hand_after_a_restart(is_old: bool) -> bool {
+    let (mut mesh, request) = (Mesh::new("LGFF"), RequestName::of_key(b"first"));
+    mesh.join(PAYER, STALL);
+    mesh.wait(2);
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(request);
+    let old_disk = mesh.backup(STALL);
+    mesh.meddle(move |from, _, message| if is_old && from == STALL { Vec::new() } else { vec![message] });
+    let send = mesh.pay(PAYER, STALL, 500);
+    mesh.within(70, |mesh| mesh.is_claimed(STALL, &send));
+    if is_old {
+        mesh.start_from(STALL, old_disk);
+        mesh.stop_meddling();
+        mesh.join(PAYER, STALL);
+        mesh.within(200, |mesh| mesh.is_claimed(STALL, &send));
+    }
+    mesh.wait(2);
+    mesh.cut_power(STALL);
+    mesh.join(PAYER, STALL);
+    mesh.within(200, |mesh| mesh[STALL].may_sign());
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(request);
+    mesh[STALL].answer_request(request, &send)
+}
+
+#[test]
+#[should_panic(expected = "she cannot count it")]
+fn a_payment_that_names_no_request_can_be_counted_after_a_restart() {
+    assert!(can_count_by_hand_after_a_restart(false), "she cannot count it");
+}
+
+#[test]
+fn a_restart_does_not_make_new_a_payment_that_came_back_to_an_old_disk() {
+    assert!(!can_count_by_hand_after_a_restart(true));
+}
+
 #[test]
 fn a_request_finds_its_payment_behind_hundreds_of_other_requests_and_incomes() {
     let mut mesh = Mesh::new("LGFF");

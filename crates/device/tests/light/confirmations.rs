@@ -7,6 +7,7 @@ use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Body, Verdict};
 use kestrel_light::{Confirmation, Message as Light, Report};
 use kestrel_proof::{Evidence, Judgement};
+use kestrel_store::MemoryDisk;
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Payment, Refusal};
@@ -477,6 +478,35 @@ fn a_trip_to_a_gateway_freezes_confirmed_money_that_has_lost() {
     mesh.throughout(120, |mesh| advice(mesh, &send, u64::MAX) != Some(Advice::Accept));
     mesh.join(KIOSK, LEDGER);
     mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
+}
+
+/// The backup has all that is final, since the ledger signs nothing more.
+#[test]
+fn an_old_disk_does_not_bring_back_a_withdrawn_confirmation() {
+    let ((mut mesh, send), guard) = (village_after_sale(HUGE), MemoryDisk::default());
+    mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+    mesh.wait(30);
+    mesh.cut_off(KIOSK);
+    assert_eq!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Accept));
+    assert!(mesh[STALL].keep_all());
+    let backup = mesh.backup(STALL);
+
+    (mesh.town, mesh.is_settling) = (Mesh::new("LGllG").town, false);
+    let rival = mesh.town.send(PAYER, 0, BALANCE);
+    mesh.town.fork(PAYER, &rival, true);
+    mesh.publish_to(OTHER_KIOSK);
+    mesh.chain(&[LEDGER, OTHER_KIOSK, STALL]);
+    mesh.within(120, |mesh| confirmed(mesh, STALL, &send) != Some(Verdict::Applied));
+    assert_ne!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Accept));
+
+    mesh.start_from(STALL, backup);
+    mesh[STALL].open_guard(guard, &[]).unwrap();
+    mesh.join(STALL, NEIGHBOUR);
+    mesh.throughout(200, |mesh| !mesh[STALL].may_show_provisional(&send));
+    assert!(mesh[STALL].may_sign());
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(60, |mesh| mesh[STALL].has_compared());
+    assert_ne!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Accept));
 }
 
 /// So the trip alone cannot make her refuse it.

@@ -133,3 +133,17 @@ fn honest_money_from_a_place_that_has_been_cut_off_for_longer_is_accepted() {
     mesh.wait(10);
     assert_eq!(advice(&mut mesh, STALL, &send), Some(Advice::Accept), "honest money is risky");
 }
+
+/// Only the ledger's clock dates a proof, so a jump of it looks like two days in which the payer has stayed away.
+#[test]
+#[should_panic(expected = "honest money is outdated")]
+fn a_jump_of_the_ledgers_clock_outdates_no_proof() {
+    let mut mesh = Mesh::new("Lllll");
+    visit(&mut mesh, PAYER, LEDGER);
+    spend_in_town_two_days_later(&mut mesh, IN_TOWN);
+    mesh[LEDGER].set_minute(MINUTE + 1);
+    visit(&mut mesh, STALL, LEDGER);
+    let send = pay_stall(&mut mesh);
+    mesh.wait(10);
+    assert_ne!(mesh.check(STALL, &send), Check::Outdated, "honest money is outdated");
+}

@@ -414,16 +414,30 @@ fn a_client_is_told_when_the_payer_of_an_old_final_payment_forks() {
     PATIENCE.until(|| told.try_iter().any(|event| has(&event, &forked)));
 }
 
+fn set_limit(node: &Node, cents: u64) {
+    let headers = format!("{}Content-Type: application/json\r\n", node.token().unwrap());
+    let answer = node.request("PUT /v1/wallet/limit", &headers, &json!({ "limit": cents }).to_string());
+    assert_eq!(answer.unwrap().0, 200);
+}
+
+/// It looks like a key whose owner has never set one.
+#[test]
+#[should_panic(expected = "the limit has risen")]
+fn a_key_that_is_copied_alone_does_not_raise_the_limit() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n", "");
+    let _mainland = village.settle();
+    set_limit(&village.light("stall", 2, &["net/all"]), 300);
+    let dir = village.town.dir.path();
+    std::fs::copy(dir.join("net/keys/2.key"), dir.join("copied.key")).unwrap();
+    let copied = village.start("copied", "node --light --key copied.key", &["net/all"]);
+    assert!(get(&copied, "wallet")["limit"].as_u64().unwrap() <= 300, "the limit has risen");
+}
+
 #[test]
 fn no_lost_or_old_folder_and_no_restore_from_the_phrase_raises_the_limit() {
     let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n", "");
     let _mainland = village.settle();
     let dir = village.town.dir.path().to_owned();
-    let set_limit = |node: &Node, cents: u64| {
-        let headers = format!("{}Content-Type: application/json\r\n", node.token().unwrap());
-        let answer = node.request("PUT /v1/wallet/limit", &headers, &json!({ "limit": cents }).to_string());
-        assert_eq!(answer.unwrap().0, 200);
-    };
     let stall = village.light("stall", 2, &["net/all"]);
     assert_eq!(get(&stall, "wallet")["limit"], 10_000);
     set_limit(&stall, 5000);

@@ -79,7 +79,7 @@ pub enum Record {
     SignedSend(BlockId, Evidence),
     /// A disk that is lost had the owner's blocks up to this sequence number, and may have had the proofs of their payments.
     LostDisk(u32),
-    /// Counts the writes that [show finality](Record::shows_finality), so that an old copy of the log can be told from a later one.
+    /// Counts the writes that [are guarded](Record::is_guarded), so that an old copy of the log can be told from a later one.
     FinalitySerial(u64),
 }
 
@@ -102,9 +102,11 @@ impl Record {
         )
     }
 
-    /// Whether a final verdict or a settled balance may rest on it.
-    pub fn shows_finality(&self) -> bool {
+    /// Whether no restore may take it back unnoticed: finality may rest on it, or it says that confirmed money is not there.
+    pub fn is_guarded(&self) -> bool {
         match self {
+            Self::Handover(_) => true,
+            Self::Confirmed(_, verdict) => verdict.moved == 0,
             Self::Entry(_, entry) => entry.judgement.is_final,
             Self::Evidence(evidence) | Self::EvidencePart(evidence) => !evidence.roots.is_empty(),
             _ => false,

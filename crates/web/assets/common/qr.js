@@ -13,6 +13,7 @@ import { explain, t } from "./text.js";
 // The standard asks for four blank modules around a code.
 const MARGIN = 4;
 const SHOW_EACH_MS = 250;
+const CAMERA_RETRY_MS = 1000;
 // A picture is taken more often than an animated code changes, so that few of its frames are missed.
 const PICTURE_EVERY_MS = 80;
 // Shrinking a picture of a screen blurs its pixels into the code's modules, so a smaller size may read where a larger fails.
@@ -79,13 +80,29 @@ export function scanner({ left, take, complain }) {
 }
 
 /**
+ * A camera that is busy, or has failed to start, is tried again until the screen is `left`.
+ * @param {AbortSignal} left
+ * @returns {Promise<?MediaStream>}
+ */
+async function openCamera(left) {
+  while (!left.aborted) {
+    try {
+      return await navigator.mediaDevices.getUserMedia({ video: { facingMode: "environment", width: { ideal: 1280 } } });
+    } catch (error) {
+      if (!(error instanceof DOMException && ["NotReadableError", "AbortError"].includes(error.name))) break;
+      await sleep(CAMERA_RETRY_MS);
+    }
+  }
+  return null;
+}
+
+/**
  * @param {HTMLVideoElement} video
  * @param {AbortSignal} left
  * @param {(text: string) => unknown} offer
  */
 async function film(video, left, offer) {
-  const wish = { facingMode: "environment", width: { ideal: 1280 } };
-  const camera = await navigator.mediaDevices?.getUserMedia({ video: wish }).catch(() => null);
+  const camera = await openCamera(left);
   if (!camera) return;
   Object.assign(video, { srcObject: camera, muted: true, hidden: false });
   await video.play().catch(() => {});
