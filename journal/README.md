@@ -352,6 +352,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An old folder raised the limit of a service](limit-of-a-service.md) |
 | | [A second restart or restore undid a fix](second-events.md) |
 | | [A new link returned to a sale that had been served](served-sale-reopened.md) |
+| | [A scan never ended](busy-camera.md) |
+| | [The wallet's known issues that had no test](untested-wallet-issues.md) |
 | | [One request was paid twice](one-request-paid-twice.md) |
 | | [Open finds at a973a480](open-finds.md) |
 | | [A PIN allowed any order, and some orders needed none](pin-for-one-order.md) |

@@ -24,7 +24,7 @@ All are from 7bfab5ed, or builds just before it.
 - In `a_provisional_forfeit_is_paid` an assertion failed in 4 of 6 runs, and in none of 4 at 3118440a. It is most likely that the ledger still waits for its kiosk, though 16 further tries of that step all held.
   **The case now judges nothing when that happens, which is weaker.**
 - Seed 1000000015 left a settled balance too low in a mesh of 28 wallets. Two commits were taken back, which deals the seed afresh and cures nothing: the doubt of a stalled backlog, and counting a crowd once a second.
-- The restarted phone in `codes.test.js` timed out once.
+- The restarted phone in `codes.test.js` [timed out once](busy-camera.md).
 
 ## Changed checks that need a second reader
 - A backup no longer compares the values of bank accounts before it replaces another.
