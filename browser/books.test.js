@@ -71,6 +71,13 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(desk, '.rounds td[data-title="Paid by its programme"]', "20.00");
   });
 
+  test("a household's own page shows the twin that a decision to pay covers", async (t) => {
+    const { desk, agency } = await withTwins(t);
+    const [{ household }] = (await agency.call("households")).doubtful;
+    await desk.evaluate((address) => (location.hash = `#/household/${address}`), household.address);
+    await sees(desk, ".who .twin", "first");
+  });
+
   test("reversed dates are refused", async (t) => {
     const { desk, agency } = await new Office(t).install();
     await agency.ready();

@@ -112,7 +112,8 @@ def refused_approval_bars_the_restore(binary: Path, trigger: bool) -> tuple[bool
         restored = call(office, "POST books/restore", (office.dir / "daily/books.backup").read_bytes(), **sign_in("A"))
         status = done(office, f"GET households/{cheat}", **sign_in("A")).json()["household"]["status"]
         seen = f"the round gets {refusal}, the restore {restored.status} {restored.code()}, and he is {status}"
-        return status == "excluded", seen
+        is_logged = b"/v1/books/restore" in done(office, "GET export/log.csv", **sign_in("A")).body
+        return status == "excluded" and is_logged, f"{seen}; the log {'has' if is_logged else 'lacks'} the restore"
 
 
 @case

@@ -206,5 +206,41 @@ def round_pays_a_duplicate_from_books_that_the_backup_calls_damaged(binary: Path
         return paid == 5000, f"the round's refusal is {refusal}, and one household got {paid}"
 
 
+@case
+def stopped_agencys_folder_is_taken_for_a_ledgers(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The ledger's backup is restored into the agency's folder by mistake, and the books are then backed up. With the
+    trigger the agency's node is stopped."""
+    with Programme(binary) as office:
+        carry_list(office)
+        office.ok("backup", "stick", "--data", "ledger")
+        if trigger:
+            office.stop("agency")
+        restore = office.run("restore", "stick", "--data", "agency")
+        backup = office.run("backup", "daily", "--data", "agency")
+        is_truthful = (office.dir / "daily/books.backup").exists() == (backup.returncode == 0)
+        is_well = restore.returncode != 0 and is_truthful and "create-ledger" not in backup.stderr
+        return is_well, f"the restore: {restore.stdout}{restore.stderr}; the backup: {backup.stdout}{backup.stderr}"
+
+
+@case
+def orders_to_the_agency_hide_a_stolen_phones_order(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Orders to close accounts to the agency wait for the ledger: 100 with the trigger, and else 3. So does another."""
+    with Programme(binary) as office:
+        names = [f"phone{at}" for at in range(102 if trigger else 5)]
+        accounts = [office.enrol(name) for name in names]
+        known_at_agency(office, *names)
+        heir, agency = accounts.pop(), office.address("agency")
+        office.stop("ledger")
+        for account in accounts:
+            done(office, "POST closings", {"account": account, "heir": agency})
+
+        def listed() -> list[str]:
+            return [it["account"] for it in done(office, "GET closings").json()["closings"]]
+
+        stolen = (set(accounts) - set(listed()) or set(accounts)).pop()
+        done(office, "POST closings", {"account": stolen, "heir": heir})
+        return stolen in listed(), f"of {len(accounts)} orders, {len(listed())} are listed"
+
+
 if __name__ == "__main__":
     main()

@@ -21,11 +21,6 @@ pub fn is_backup(folder: &Path) -> bool {
     folder.join(BACKUP).exists()
 }
 
-/// Whether a data folder has books, or is that of an agency's node which has lost them.
-pub fn are_in(data: &Path) -> bool {
-    data.join(kestrel_agency::books::FILE).exists() || is_agency(data)
-}
-
 /// Whether the agency's node runs in this data folder.
 pub fn is_agency(data: &Path) -> bool {
     Api::of(data).and_then(|api| api.get("console")).is_ok_and(|console| console["role"] == "agency")

@@ -1,7 +1,7 @@
 //! `kestrel backup` and `kestrel restore`.
 
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Address;
@@ -46,7 +46,7 @@ pub struct Restore {
 }
 
 pub fn back_up(Backup { to, after, through, place }: &Backup) -> Result<()> {
-    if let Some(data) = place.data.as_deref().filter(|data| books::is_agency(data)) {
+    if let Some(data) = place.data.as_deref().filter(|data| is_office(data)) {
         ensure!(after.is_none() && through.is_none(), "the agency's books have no checkpoints, and are copied whole");
         return books::back_up(data, to);
     }
@@ -60,12 +60,17 @@ pub fn back_up(Backup { to, after, through, place }: &Backup) -> Result<()> {
 }
 
 pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> Result<()> {
-    if let (Some(from), Some(data)) = (from, &place.data)
-        && books::is_backup(from)
-        // One folder may have both backups. The ledger's data folder has no books.
-        && (books::are_in(data) || matches!(Sqlite::in_folder(from), Err(DatabaseError::Missing(_))))
-    {
-        return books::restore(from, data);
+    if let (Some(from), Some(data)) = (from, &place.data) {
+        // One folder may have both backups.
+        if books::is_backup(from) && (is_office(data) || !has_ledger(from)) {
+            return books::restore(from, data);
+        }
+        ensure!(
+            !is_office(data),
+            "{} is no ledger's folder, and {} has no backup of the books",
+            data.display(),
+            from.display()
+        );
     }
     let mut backup = from.as_deref().map(Sqlite::in_folder).transpose()?;
     let lock = |dir: &PathBuf| Folder::create(dir).with_context(|| dir.display().to_string());
@@ -85,4 +90,13 @@ pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> R
     println!("Once started, the ledger signs nothing until it has heard these gateways:");
     gateways.iter().for_each(|gateway| println!("  {gateway}"));
     Ok(())
+}
+
+/// Whether a data folder is the agency's or a kiosk's, even if that node is stopped.
+fn is_office(data: &Path) -> bool {
+    (data.join(kestrel_agency::books::FILE).exists() && !has_ledger(data)) || books::is_agency(data)
+}
+
+fn has_ledger(folder: &Path) -> bool {
+    !matches!(Sqlite::in_folder(folder), Err(DatabaseError::Missing(_)))
 }

@@ -31,10 +31,15 @@ export function household([address = ""], watch) {
   const draw = async () => {
     const report = /** @type {?Report} */ (await listed(path));
     if (!report) return;
+    // A decision to pay covers this twin, so it must be on the page.
+    const twin = report.household?.status === "ok" ? null : report.household?.twin;
+    const twinReport = twin ? /** @type {?Report} */ (await listed(`households/${twin}`)) : null;
+    if (twin && !twinReport) return;
+    const beside = twinReport?.household && h("div.stack.twin", {}, note("care", "warning", t(`doubt-${report.household?.doubt}`)), detailList(twinReport.household));
     /** @param {boolean} pay */
     const decide = (pay) => h("button.small", { "data-twin": report.household?.twin, onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay, twin: report.household?.twin ?? "" } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
     const status = report.household?.status;
-    show(who, summary(address, report), status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
+    show(who, summary(address, report), beside, status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
     show(paid, grantList(report));
     if (!editing.firstChild) show(editing, editForm(path, report.household, draw));
   };

@@ -174,7 +174,11 @@ pub(super) async fn restore(
                 return Err(Error::Refused("not-with-staff", why));
             }
         }
-        Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())
+        Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())?;
+        // The gate's line is in the books that have just been replaced.
+        let Some(Extension(who)) = staff else { return Ok(()) };
+        let call = books::Call { method: "POST".into(), target: "/v1/books/restore".into() };
+        Books::open(&office.folder.join(books::FILE))?.record_call(&who, &call, now())
     });
     let mut closings = console.recorded_closings.lock().await;
     *closings = None;

@@ -108,8 +108,14 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Clo
         let lattice = device.lattice();
         let closes = BTreeSet::from_iter(lattice.closed_accounts().map(|account| (lattice.close(account), account)));
         let closed = closes.iter().rev().map(|(_, account)| lattice.address(*account));
-        let all = device.ordered_closings().into_iter().chain(closed.filter_map(|it| Some((it, device.closing(&it)?))));
-        let closings = all.take(MOST_LISTED).map(|(account, order)| Closing::new(device, account, order)).collect();
+        // Recalls come by the hundred, and must not hide a stolen phone's order.
+        let (agency, mut ordered) = (lattice.network().agency_address(), Vec::from_iter(device.ordered_closings()));
+        ordered.sort_by_key(|(_, (heir, _))| *heir == agency);
+        let (in_use, ordered): (Vec<_>, Vec<_>) =
+            ordered.into_iter().partition(|(_, (_, state))| *state == ClosingState::InUse);
+        let all = ordered.into_iter().chain(closed.filter_map(|it| Some((it, device.closing(&it)?))));
+        let closings =
+            all.chain(in_use).take(MOST_LISTED).map(|(account, order)| Closing::new(device, account, order)).collect();
         let open = lattice.void_vouchers().filter(|account| lattice.heir(*account).is_none());
         let void_vouchers = open.take(MOST_LISTED).map(|account| lattice.address(account).to_string()).collect();
         Ok(Json(Closings { closed: closes.len(), closings, void_vouchers }))
