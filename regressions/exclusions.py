@@ -133,6 +133,27 @@ def waiting_recall_lets_a_programme_pay_an_heir_again(binary: Path, trigger: boo
 
 
 @case
+def recall_closes_an_account_that_is_used_out_of_reach(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A recall waits for the quota, and its owner collects the grant. With the trigger her kiosk is cut off until the
+    ledger may close accounts again."""
+    with Programme(binary) as office:
+        restart_ledger(office, 0)
+        register(office, "late")
+        known_at_agency(office, "late")
+        office.grant(["late"])
+        recall_over_quota(office, "late")
+        [grant] = done(office, f"GET households/{office.address('late')}").json()["grants"]
+        need(lambda: office.get("kiosk", f"payments/{grant['id']}").get("final"), "grant at the kiosk")
+        office.stop("kiosk")
+        office.start("kiosk", uplink=not trigger)
+        office.start("late", near="kiosk")
+        need(lambda: office.balance("late", at="kiosk" if trigger else "ledger") == 5000, "claim", 90)
+        restart_ledger(office, 200)
+        state = poll(lambda: closing(office, "late"), lambda it: it == "closed", 15)
+        return state != "closed", f"she has collected the grant, and the recall is {state}"
+
+
+@case
 def excluded_household_is_paid_through_an_account_with_no_record(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Amal's lost phone is closed to a new one, and she is then excluded. The office's file has her old address.
     With the trigger that was enrolled with no details, as `kestrel enrol` and all of 0.1 do."""
