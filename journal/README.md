@@ -14,6 +14,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
 | | [durable-doubts](durable-doubts.md) | No restart, lost link or claim improves the advice. |
 | | [limits-of-advice](limits-of-advice.md) | Which limits of the advice have a cure, and what it would cost. |
+| B17 | [stalled-download](stalled-download.md) | A stalled backlog makes later payments Risky while it is on offer. |
+| | [second-link](second-link.md) | A new link to a peer does not pass for the delivery of its backlog. |
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
 | | [wrong-answers-accounted-for](wrong-answers-accounted-for.md) | Each known wrong answer, and whether the new formats cure it. |
 | | [one-wallet](one-wallet.md) | Every owner should read one kind of wallet, with a full node as its nearest server. The first step is built. |

@@ -338,14 +338,64 @@ fn spent_money_is_not_accepted_after_half_an_hour_in_which_no_piece_of_the_backl
     assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
 }
 
-#[test]
-#[should_panic(expected = "spent money is accepted")]
-fn nor_is_a_payment_that_comes_after_that_half_hour() {
-    let mut mesh = village_with_backlog('F', spend_all);
+fn village_with_stalled_download(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
+    let mut mesh = village_with_backlog(kind, meanwhile);
     mesh.wait((Timer::ClaimedCheckpoints.period() + Timer::Hearsay.period()).as_secs() + 5);
+    mesh
+}
+
+#[test]
+fn nor_is_a_payment_that_comes_after_that_half_hour() {
+    for (kind, stall) in [('F', NODE), ('G', LIGHT_STALL)] {
+        let mut mesh = village_with_stalled_download(kind, spend_all);
+        let send = mesh.pay(PAYER, stall, 49);
+        mesh.throughout(70, |mesh| !is_accepted(mesh, stall, &send));
+        assert_eq!(
+            (advice(&mut mesh, stall, &send), mesh.check(stall, &send)),
+            (Some(Advice::Risky), Check::Unanswered)
+        );
+        mesh.cut_off(TOWN);
+        mesh.cut_power(NODE);
+        mesh.chain(&[PAYER, NODE, LIGHT_STALL]);
+        mesh.throughout(200, |mesh| !is_accepted(mesh, stall, &send));
+    }
+}
+
+#[test]
+fn a_stalled_download_spares_other_accounts_and_everybody_once_it_is_no_longer_offered() {
+    for is_touched in [false, true] {
+        let mut mesh = village_with_stalled_download('G', |mesh| {
+            if is_touched {
+                mesh.town.pay(STRANGER, PAYER, 1);
+            }
+        });
+        if is_touched {
+            mesh.cut_off(TOWN);
+            mesh.wait(200);
+        }
+        for stall in [NODE, LIGHT_STALL] {
+            let send = mesh.pay(PAYER, stall, 49);
+            mesh.within(10, |mesh| is_accepted(mesh, stall, &send));
+        }
+    }
+}
+
+#[test]
+fn a_new_link_to_the_peer_does_not_pass_for_the_delivery_of_its_backlog() {
+    let mut mesh = village_with_unanchored_backlog();
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(session::Message::Frame(_, session::Frame::Answer { .. })) if from == TOWN => Vec::new(),
+        Message::Session(session::Message::Transfer(_)) | Message::Gossip(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
+    mesh.meddle(|from, _, message| if from == TOWN { Vec::new() } else { vec![message] });
     let send = mesh.pay(PAYER, NODE, 49);
-    mesh.wait(10);
-    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
+    mesh.within(2, |mesh| mesh[NODE].is_in_dispute(&send));
+    mesh.cut(TOWN, NODE);
+    mesh.join(TOWN, NODE);
+    mesh.throughout(200, |mesh| mesh[NODE].is_in_dispute(&send) && !is_accepted(mesh, NODE, &send));
 }
 
 /// The backlog and the rates are both about a thousandth of real ones.

@@ -154,6 +154,18 @@ impl<S: BlockStore> Lattice<S> {
         self.revise_disputes();
     }
 
+    /// While a backlog that has had its time is still on offer, it also reaches the new blocks of the accounts that it touches.
+    pub fn set_backlog_on_offer(&mut self, is_on_offer: bool) {
+        let len = Ref(self.len());
+        let Some((_, end)) = &mut self.disputes.overdue_backlog else { return };
+        let new_end = if is_on_offer { Ref(u32::MAX) } else { len.min(*end) };
+        if *end != new_end {
+            *end = new_end;
+            self.disputes.additions += 1;
+            self.revise_disputes();
+        }
+    }
+
     /// Drops what peers have said since [`Lattice::close_disputes`], so that a liar cannot stop trade by repeating it.
     pub fn ignore_new_disputes(&mut self) {
         self.disputes.open.clear();

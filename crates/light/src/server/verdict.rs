@@ -10,7 +10,8 @@ use crate::{Destination, Standing};
 
 impl Standing {
     /// Whether a backlog that the node has heard of may reject this payment to the asker. The node then calls it `waiting`,
-    /// and yet gives the money that it moves there, which no send that really waits has.
+    /// and yet gives the money that it moves there, which no send that really waits has. It adds the payer's head once it has
+    /// given up waiting for that backlog.
     pub fn is_disputed(&self) -> bool {
         self.judgement.is_some_and(|judgement| judgement.verdict == Verdict::Waiting && judgement.moved > 0)
     }
@@ -44,7 +45,7 @@ pub(super) fn standing<S: BlockStore>(
         Some(judgement)
             if standing.is_disputed() || !matches!(judgement.verdict, Verdict::Applied | Verdict::Waiting) =>
         {
-            Standing { is_risky: true, ..standing }
+            Standing { is_risky: true, head: None, ..standing }
         }
         _ => Standing { is_risky: true, head: Some(*id), ..standing },
     }
@@ -81,7 +82,8 @@ fn standing_by_blocks<S: BlockStore>(
     let is_to_asker = lattice.address(to) == *asker;
     let origin = if is_to_asker { trace(at, judgement) } else { Origin::Clean };
     if origin == Origin::Disputed {
-        return Standing { judgement: Some(Judgement { verdict: Verdict::Waiting, ..judgement }), ..plain };
+        let head = if node.lag.is_waiting() { None } else { head(lattice, &id.account) };
+        return Standing { judgement: Some(Judgement { verdict: Verdict::Waiting, ..judgement }), head, ..plain };
     }
     let is_cut_off = node.destination != Destination::Ledger;
     // The asker may hold a leaf that settles the doubtful source. She then asks about those that she needs.

@@ -46,6 +46,7 @@ impl Opinion {
         match standing.judgement.map(|judgement| judgement.verdict) {
             _ if standing.is_overtaken() => Self::Overtaken,
             _ if standing.is_risky => Self::Risky,
+            _ if standing.is_disputed() && standing.head.is_some() => Self::NotYet,
             None if is_cut_off && standing.head.map_or(0, |head| head.seq) < base => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off && standing.head.is_some() => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off => Self::AwaitsBacklog,

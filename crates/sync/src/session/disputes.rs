@@ -4,7 +4,7 @@
 //! that the ledger has forced. Each dispute is then passed on through the valley. None of this is signed, so it
 //! can only make a stall wait, and the device bounds that wait. See `journal/disputes.md`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::bounded::at_most;
@@ -57,8 +57,8 @@ struct Batch {
 }
 
 pub(super) struct Disputes {
-    /// The peers whose backlogs the lattice has been told of.
-    described: BTreeSet<Address>,
+    /// The peers whose backlogs the lattice has been told of, and the link on which each was described.
+    described: BTreeMap<Address, Peer>,
     relayed: Meter,
     kept: VecDeque<Batch>,
 }
@@ -66,7 +66,7 @@ pub(super) struct Disputes {
 impl Default for Disputes {
     fn default() -> Self {
         Self {
-            described: BTreeSet::new(),
+            described: BTreeMap::new(),
             relayed: Meter::new(RELAYED, Timer::BlockRefill.period()),
             kept: VecDeque::new(),
         }
@@ -125,7 +125,7 @@ pub(super) fn send_forced<S: BlockStore>(cx: &mut Context<S>, peer: Peer, outcom
 impl<D: PieceStore> Sessions<D> {
     /// Whether a reconciliation has shown which accounts this peer's backlog touches.
     pub fn has_described(&self, peer: &Address) -> bool {
-        self.disputes.described.contains(peer)
+        self.disputes.described.contains_key(peer)
     }
 
     /// Whether that goes for the packer of every bundle that is being fetched.
@@ -144,7 +144,7 @@ impl<D: PieceStore> Sessions<D> {
             return;
         }
         let (source, until) = (self.links[&peer].session.address, cx.clock.now() + Timer::ClaimedCheckpoints.period());
-        self.disputes.described.insert(source);
+        self.disputes.described.insert(source, peer);
         cx.lattice.note_backlog(backlog.is_untouched, backlog.mark);
         let blocks = backlog.forked.into_iter().collect();
         self.note_disputes(cx, Batch { checkpoint: backlog.checkpoint, has_rival: true, blocks, source, until });
@@ -186,10 +186,11 @@ impl<D: PieceStore> Sessions<D> {
                 || self.transfers.packers_awaited().any(|packer| packer == *address) && self.expects_bundle(cx.clock)
         };
         let described = &self.disputes.described;
-        if !described.is_empty() && !self.is_admitting && !described.iter().any(is_downloading) {
+        if !described.is_empty() && !self.is_admitting && !described.keys().any(is_downloading) {
             // A broken link or a stalled bundle brings nothing, so the accounts that the backlog touches stay in dispute.
-            let has_delivered = |address: &Address| {
-                self.links.values().any(|link| link.session.address == *address && link.trigger.failures == 0)
+            // Another link to that peer has no failures only because it was not asked.
+            let has_delivered = |(address, peer): (&Address, &Peer)| {
+                self.links.get(peer).is_some_and(|link| link.trigger.failures == 0)
                     && !self.transfers.packers_awaited().any(|packer| packer == *address)
             };
             if described.iter().all(has_delivered) {

@@ -83,7 +83,7 @@ impl Lag {
     }
 
     /// Whether the blocks that would settle its doubts may still come soon.
-    pub(super) fn is_waiting(&self) -> bool {
+    pub fn is_waiting(&self) -> bool {
         self.waits_from.is_some() || self.awaits_disputes
     }
 
