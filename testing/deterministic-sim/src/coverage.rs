@@ -176,6 +176,7 @@ kinds! {
     DatedByDay: "payments dated by the day",
     Batched: "payments that were in a batch at a flush",
     NotAccepted: "applied payments that it did not",
+    Doubted: "payments that their payee held a doubt against",
     OwnerCleared: "honest owners who forked, and ended in good standing",
     DebtorFlagged: "accounts that ended flagged for an unpaid purchase",
     Outlived: "saved payments settled after the payer's disk lost them",

@@ -10,7 +10,7 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{Guard, Heard, LightHistory, Memory, Observed};
+use crate::check::{Guard, Heard, HeldDoubts, LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -36,6 +36,7 @@ pub struct Host {
     pub forgotten: BTreeSet<Hash>,
     pub memory: Memory,
     pub heard: Heard,
+    pub doubts: HeldDoubts,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
@@ -103,6 +104,7 @@ impl Host {
             page: LightHistory::default(),
             shown_final: Vec::new(),
             shown_saved: BTreeSet::new(),
+            doubts: HeldDoubts::default(),
             shown_final_by_stand_in: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
@@ -312,6 +314,7 @@ impl World {
         self.check_device(host)?;
         self.check_named_without_key(host)?;
         self.check_circuits(host)?;
+        self.check_doubts(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
         self.note_flushed(host);
@@ -327,6 +330,7 @@ impl World {
             self.coverage.note(Event::Job);
             let delay = Duration::from_millis(self.random.skewed(0..=if self.is_healed { 50 } else { 1500 }));
             self.on(host, delay, move |world| {
+                world.hosts[host].doubts.has_bundle = true;
                 world.hosts[host].process().device.finish(job.run());
                 world.flush_soon(host);
                 // Left to chance, a crash would seldom fall inside a merge.

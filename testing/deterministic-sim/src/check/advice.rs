@@ -22,6 +22,7 @@ impl World {
             return self.crash(host);
         }
         if is_written {
+            self.hosts[host].doubts.note_shown();
             if let Some(lattice) = self.hosts[host].process().device.lattice_if_full() {
                 let held = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at));
                 let finals = held.filter(|at| lattice.status(*at).is_final);
