@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_light::Message as Light;
+use kestrel_light::{Destination, Message as Light, Route};
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -124,4 +124,22 @@ fn a_liar_who_pleads_overload_is_outrun_and_loses_the_route() {
         plead_overload(mesh, liar);
         mesh.is_final(payer, &send) && !mesh[payer].route().unwrap().passes(&mesh.address(liar))
     });
+}
+
+#[test]
+fn a_crowd_in_the_dead_end_of_a_false_shortcut_is_no_overload() {
+    let (relay, wallets) = (5, 6..26);
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(wallets.end - FIRST)));
+    mesh.chain(&[LEDGER, GATEWAY, 2, 3, 4, relay]);
+    wallets.clone().for_each(|wallet| mesh.join(relay, wallet));
+    mesh.wait(90);
+    let lie = Message::Light(Light::Shortcut(Some(Route { destination: Destination::Certified, path: vec![[1; 4]] })));
+    for wallet in wallets.clone() {
+        let (link, now) = (mesh.link_between(relay, wallet), mesh.uptime(wallet));
+        mesh[wallet].receive(link, &lie.encode(), now);
+    }
+    mesh.wait(5);
+    let sends = Vec::from_iter(wallets.map(|wallet| (wallet, mesh.pay(GATEWAY, wallet, 5))));
+    mesh.throughout(15, |mesh| sends.iter().all(|(wallet, send)| !mesh.is_final(*wallet, send)));
+    mesh.within(30, |mesh| sends.iter().all(|(wallet, send)| mesh.is_final(*wallet, send)));
 }

@@ -11,7 +11,7 @@ use kestrel_sync::{Clock, Peer, Timer};
 
 use super::flow::Flow;
 use super::{Relay, Routers};
-use crate::{Message, Router, Way};
+use crate::{Message, Router};
 
 /// The slow queries of so many owners are a congestion, if they wait on links that answer earlier ones, or for this node to catch up.
 const CROWD: usize = 16;
@@ -66,6 +66,7 @@ impl Relay {
 }
 
 fn is_in_queue(clock: &Clock, router: &Router, flow: &Flow) -> bool {
-    let is_held = flow.attempts.is_empty() && flow.way == Way::Shortcut;
+    // At a relay with no shortcut they are in a dead end, and word of an overload would only keep them there.
+    let is_held = flow.attempts.is_empty() && router.is_holding();
     is_held || flow.attempts.iter().any(|(peer, attempt)| router.is_moving(clock, *peer, attempt.sent_at))
 }
