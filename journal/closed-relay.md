@@ -7,7 +7,7 @@
 **Cause.** Nobody heard a closed key, since dismissing it is the only remedy for [keys that flood](b27-two-keys.md).
 
 **Fix.** A closed key's new link is not a neighbour's. It carries only what no relay is trusted with in any case: routes, standings, and other accounts' queries, reports and circuits.
-Its blocks, offers, receipts, floods, distances and own queries are still dropped. Its route counts only if that leads to the ledger through another's gateway, and no open neighbour has a way round it.
+Its blocks, offers, receipts, floods, distances and own queries are still dropped. Its route counts only if that leads to the ledger through another's gateway ([or to a certified node](closed-relay-to-a-kiosk.md)), and no open neighbour has a way round it.
 A closed full node passes circuits on, as a light wallet does. The link in `bench/closings.py` is gone.
 
 We did not use the floor under routes, though that would give the key less power. Every device of the catchment would pay for the floods of the phones behind it.

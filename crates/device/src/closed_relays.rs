@@ -1,7 +1,7 @@
 //! A phone whose account is closed may be the only relay of the phones behind it, so it is still a relay of last resort.
 //!
 //! It is no neighbour. Its link carries routes, standings, and other accounts' queries, reports and circuits. Its
-//! route counts only if that leads through another's gateway to the ledger, and no open neighbour has a way round it. If that
+//! route counts only if that leads to another's gateway or certified node, and no open neighbour has a way round it. If that
 //! route brings no answers, it is ignored for five minutes, and then for twice as long each time.
 
 use std::collections::BTreeMap;
@@ -85,27 +85,36 @@ impl<D: Disk> Device<D> {
     }
 
     fn review_closed_route(&mut self, peer: Peer, address: Address) -> Option<Route> {
-        let is_needed = !self.has_way_round(&address);
         let (known, router, clock) = (self.closed_relays.keys.get_mut(&address)?, &self.cx.router, &self.cx.clock);
-        if router.reach(clock).proved == Some(Destination::Ledger) {
+        let claimed = router.heard(peer).map_or(Destination::Ledger, |route| route.destination);
+        if router.reach(clock).proved.is_some_and(|proved| proved <= claimed) {
             known.unproved_since = None;
         } else if router.heard(peer).is_some() {
             let is_overdue = clock.expired(Timer::LongestCheck, *known.unproved_since.get_or_insert(clock.now()));
-            if is_overdue && !(router.is_working() && router.healed_at().is_some()) {
+            if is_overdue && router.is_given_up(&address) {
                 known.ignored_until =
                     clock.now() + Timer::QueryLifetime.backoff(Timer::FailedClosedRelay, known.failures);
                 (known.unproved_since, known.failures) = (None, known.failures + 1);
             }
         }
-        let route = known.route.as_ref()?;
-        let has_other_gateway = route.links() >= 2 && route.gateway().is_some();
-        if is_needed && has_other_gateway && clock.reached(known.ignored_until) { Some(route.clone()) } else { None }
+        let route = known.route.clone()?;
+        let may_count = is_answered_by_another(&route) && clock.reached(known.ignored_until);
+        if may_count && !self.has_way_round(&address, route.destination) { Some(route) } else { None }
     }
 
-    fn has_way_round(&self, closed: &Address) -> bool {
+    fn has_way_round(&self, closed: &Address, destination: Destination) -> bool {
         let me = self.cx.identity.address();
         let mut open = self.cx.router.routed_neighbours().filter(|(peer, _)| self.cx.neighbours.contains_key(peer));
-        open.any(|(_, route)| route.destination == Destination::Ledger && !route.passes(closed) && !route.passes(&me))
+        open.any(|(_, route)| route.destination <= destination && !route.passes(closed) && !route.passes(&me))
+    }
+}
+
+/// Whether the queries on a closed key's route would be answered by a certified node other than that key's.
+fn is_answered_by_another(route: &Route) -> bool {
+    match route.destination {
+        Destination::Ledger => route.links() >= 2 && route.gateway().is_some(),
+        Destination::Certified => route.links() >= 1,
+        Destination::Full => false,
     }
 }
 

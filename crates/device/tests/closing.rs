@@ -10,6 +10,7 @@ use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::{AccountStanding, Finding, Flag};
 use kestrel_wallet::{Check, Refusal};
 
+use crate::light::behind::is_accepted;
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
@@ -152,6 +153,7 @@ fn a_late_send_that_the_agency_approves_is_paid_once_whenever_the_heir_answers()
         mesh.town.sign(0, Body::Mint { amount, purpose: None });
         mesh.town.sign(0, Body::Send { to, amount, minute: 0, purpose });
         mesh.publish_to(GATEWAY);
+        mesh.wait(20);
         mesh.publish_to(LEDGER);
         mesh.wait(60);
         while !mesh[HEIR].review_history() {}
@@ -207,6 +209,29 @@ fn an_heir_behind_her_old_phone_gets_her_money_and_goes_on_paying_after_a_restar
     mesh.lose_disk(HEIR);
     mesh.join(STOLEN, HEIR);
     mesh.within(30, |mesh| mesh[HEIR].may_sign() && mesh.balance(HEIR) == 2 * BALANCE - 2);
+}
+
+#[test]
+fn a_stall_behind_a_closed_relay_asks_a_certified_node_that_is_cut_off() {
+    const CHEAT: usize = 5;
+    for (kinds, seconds_cut_off) in [("LGllll", 60), ("LGFlll", 1500), ("LGllFl", 60), ("LGGlll", 60)] {
+        let mut mesh = Mesh::new(kinds);
+        close(&mut mesh);
+        mesh.cut_off(HEIR);
+        mesh.chain(&[GATEWAY, STOLEN, STALL, HEIR]);
+        mesh.wait(400);
+        mesh.cut_off(LEDGER);
+        mesh.wait(seconds_cut_off);
+        assert_eq!(mesh.route(STALL), Some((Destination::Certified, 2)), "{kinds}");
+        mesh.town.pay(CHEAT, GATEWAY, BALANCE);
+        mesh.publish_to(GATEWAY);
+        mesh.wait(20);
+
+        let [spent, honest] = [CHEAT, HEIR].map(|payer| mesh.pay(payer, STALL, 49));
+        mesh.join(CHEAT, STALL);
+        mesh.throughout(90, |mesh| !is_accepted(mesh, STALL, &spent));
+        assert!(mesh.verdict(STALL, &spent).is_some() && is_accepted(&mut mesh, STALL, &honest), "{kinds}");
+    }
 }
 
 #[test]

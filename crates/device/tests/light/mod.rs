@@ -4,7 +4,7 @@ mod advice;
 mod agreed_losers;
 mod answers;
 mod backpressure;
-mod behind;
+pub mod behind;
 mod beyond_limits;
 mod catching_up;
 mod circuits;
