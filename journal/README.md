@@ -16,6 +16,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [limits-of-advice](limits-of-advice.md) | Which limits of the advice have a cure, and what it would cost. |
 | B17 | [stalled-download](stalled-download.md) | A stalled backlog makes later payments Risky while it is on offer. |
 | | [second-link](second-link.md) | A new link to a peer does not pass for the delivery of its backlog. |
+| | [check-of-doubts](check-of-doubts.md) | The simulation checks after every flush that no doubt has gone without evidence. |
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
 | | [wrong-answers-accounted-for](wrong-answers-accounted-for.md) | Each known wrong answer, and whether the new formats cure it. |
 | | [one-wallet](one-wallet.md) | Every owner should read one kind of wallet, with a full node as its nearest server. The first step is built. |
@@ -285,6 +286,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Refilling a ledger, or a notary](refilling-from-notaries.md) |
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |
+| | [A stall behind a closed relay accepted spent money](closed-relay-to-a-kiosk.md) |
 | | [Two failures that had not been traced](two-failures-traced.md) |
 | | [A stall that was paid in town could not spend confirmed money at home](paid-in-town.md) |
 | | [A stall denied a sale that its guard showed to be lost](lost-batch.md) |
@@ -338,6 +340,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A retry without the PIN did not resend a lost note](retry-without-the-pin.md) |
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
 | | [A full road looked like a liar](backpressure.md) |
+| | [Queries in a dead end passed for an overload](dead-end-crowd.md) |
 | | [What was found beside the fixes](finds-beside-the-fixes.md) |
 | | [The promises at 3118440a](promise-check-12.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
