@@ -14,6 +14,10 @@ Violation = tuple[int, str, str]
 
 ROAD_S = 5  # a stall has found a road to the ledger that has been whole for this long
 RECOVERY_S = 150  # the longest documented wait before a wallet signs, after a fault
+ROUTE_S = 30  # a node has a route to the ledger if the road has been whole for this long
+FINALITY_WAIT_S = 60
+LOOK_UP_S = 60  # for a payee
+READING_S = 2  # for a page to show that a wait has ended
 
 
 def violations(court: Judge) -> Iterator[Violation]:
@@ -22,6 +26,9 @@ def violations(court: Judge) -> Iterator[Violation]:
     yield from acceptances_are_checked(court)
     yield from honest_money_is_not_risky(court)
     yield from orders_are_served(court)
+    yield from verdicts_are_known(court)
+    yield from sales_wait_for_finality(court)
+    yield from payees_are_checked(court)
 
 
 def touched_by_forks(court: Judge) -> set[str]:
@@ -115,8 +122,65 @@ def honest_money_is_not_risky(court: Judge) -> Iterator[Violation]:
         if entry["advice"] != "risky" or not block or block.account not in court.owner or court.has_cheat_behind(s.id):
             continue
         is_old = entry["check"] == "maybe-claimed" and not s.call["disk"] and not court.nodes[s.node]["cheat"]
-        if is_old or entry["check"] in ("failed", "outdated") or entry["origin"] == "untraced":
+        is_untraced = entry["origin"] == "untraced" and not court.excused(
+            132, "untraced money is Risky at a stall that is over her limit", is_over_limit(court, s)
+        )
+        if is_old or entry["check"] in ("failed", "outdated") or is_untraced:
             yield court.told(132, f"honest money is Risky ({entry['check']}, {entry['origin']})", s.call, entry)
+
+
+def is_over_limit(court: Judge, sale: Any) -> bool:
+    """Whether the stall's wallet, when it was read last before or first after this answer, had no room for the sale."""
+    calls = [call for call in court.answers("wallet") if call["node"] == sale.node and call["answer"].get("money")]
+    at = bisect.bisect(calls, sale.call["t"], key=lambda call: call["t"])
+    wallets = [call["answer"] for call in calls[max(0, at - 1) : at + 1]]
+    return any(wallet["money"]["at_risk"] + sale.entry["amount"] > wallet["limit"] for wallet in wallets)
+
+
+def verdicts_are_known(court: Judge) -> Iterator[Violation]:
+    """An entry lacks its verdict only while it is confirmed, and if a lost disk can have had its proof."""
+    for s in court.sightings:
+        if not s.entry or s.entry["verdict"] is not None:
+            continue
+        ordered = court.ordered_at(court.end[s.id]) if s.id in court.end else 0
+        was_lost = any(ordered < loss["t"] for loss in court.losses[s.node][: s.call["disk"]])
+        is_allowed = was_lost and s.entry["confirmed"] is not None and not s.final
+        if not court.excused(160, "a confirmed payment from before a lost disk has no verdict", is_allowed):
+            yield court.told(160, "an entry has no verdict, and no lost disk explains that", s.call, s.entry)
+
+
+def sales_wait_for_finality(court: Judge) -> Iterator[Violation]:
+    """While a road to the ledger is whole, a provisional payment waits for a minute, and no longer."""
+    waiting_since: dict[tuple[str, int, str], float] = {}
+    for s in sales(court):
+        if s.final or s.id not in court.end:
+            continue
+        since, now = court.ordered_at(court.end[s.id]), s.call["t"]
+        if s.entry["advice"] == "accept" and now < since + FINALITY_WAIT_S:
+            if "ledger" in court.in_reach(s.node, since - ROUTE_S, now):
+                yield court.told(168, "hand it over, with no wait for finality", s.call, s.entry)
+        elif s.entry["awaits_finality"]:
+            since = waiting_since.setdefault((s.node, s.call["life"], s.id), now)
+            is_overdue = s.call["t0"] > since + FINALITY_WAIT_S + READING_S
+            if is_overdue and "ledger" in court.in_reach(s.node, since - ROUTE_S, now):
+                yield court.told(168, "a wait for finality lasts over a minute", s.call, s.entry)
+
+
+def payees_are_checked(court: Judge) -> Iterator[Violation]:
+    """An enrolled payee is `unchecked-payee` only if this disk has never paid her, and could ask nobody."""
+    paid_at: dict[tuple[str, int, str], float] = {}
+    for call in court.calls:
+        if call["path"] != "payments" or call["intent"] != "good":
+            continue
+        key = call["node"], call["disk"], call["body"]["to"]
+        if call["status"] in (201, 202):
+            paid_at.setdefault(key, call["t"])
+        elif call["status"] == 503 and call["answer"].get("code") == "unchecked-payee":
+            reached = court.in_reach(call["node"], call["t0"] - LOOK_UP_S - ROUTE_S, call["t"])
+            could_ask = any(court.nodes[name]["kind"] in "GF" for name in reached)
+            is_needless = could_ask or paid_at.get(key, call["t"]) < call["t0"]
+            if not court.excused(84, "a cut-off payer has to read a new payee's code", not is_needless):
+                yield court.told(84, "an enrolled payee is needlessly called unchecked", call)
 
 
 def orders_are_served(court: Judge) -> Iterator[Violation]:
