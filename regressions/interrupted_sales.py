@@ -20,11 +20,12 @@ def full_stall_accepts_again_what_it_knows_it_has_claimed(binary: Path, trigger:
         payer, stall = mesh[f"p {s}"]
         old = sell_and_restart(mesh, s, 9_000)
         scanned = scan(stall, payer, old)[1]
+        if not trigger:
+            # A light wallet that is cut off on an old disk may withhold every earlier payment until she overrules.
+            need(lambda: stall.entry(old) or stall.status()["can_overrule"], "entry or offer to overrule", 150)
+            assert stall.ask(f"history/{old}")[0] in (200, 503), "she denies the sale"
+            stall.ask("wallet/overrule", {"confirm": True})
         entry = stall.advice(old)
-        if not entry:
-            # A restored light wallet may say that it does not know. It may not deny the sale.
-            status, refusal = stall.ask(f"history/{old}")
-            return status == 503 and not trigger, f"the scan got {scanned}, and the sale gets {status}: {refusal}"
         seen = f"was_known is {scanned['was_known']}, counted_for {entry['counted_for']}, and the advice {told(entry)}"
         return entry["advice"] != "accept" or bool(entry["counted_for"]), seen
 
