@@ -724,6 +724,25 @@ def outcome(binary, name):
 
 
 @case
+def a_gateway_that_linked_briefly_is_not_awaited(world, trigger):
+    """A kiosk fetches the checkpoints and goes, and then all notaries lose their disks. In the control it stays for 3 s."""
+    world.forge([("all", 0, 1, 10_000)], range(8))
+    ledger = world.ledger()
+    world.settled(ledger, world.agency())
+    world.copy("net/all", "kiosk")
+    kiosk = world.gateway(7, "kiosk")
+    world.settled(kiosk, ledger)
+    time.sleep(0 if trigger else 3)
+    kiosk.stop()
+    time.sleep(5)
+    ledger.stop()
+    notaries.lose_disks(world.net)
+    ledger = world.ledger()
+    is_awaited = holds_within(30, lambda: world.address[7] in ledger.status()["awaited_gateways"])
+    return not is_awaited and f"the kiosk holds checkpoints, and the ledger is {ledger.status()['settlement']} without it"
+
+
+@case
 def a_provisional_forfeit_is_paid(world, trigger):
     """Cheat 1 has 100.00, and pays it to 2, to 4 and to 5. Account 2 pays it on to 3, and that send is forced."""
     while True:
@@ -760,10 +779,7 @@ def a_provisional_forfeit_is_paid(world, trigger):
     world.start("net/b", 6, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
     rig.wait_for(lambda: ledger.call(f"payments/{sends['b']['id']}"), PATIENCE, "late money")
     time.sleep(7)
-    if ledger.call(f"payments/{sends['b']['id']}")["final"]:
-        # This is a known issue of its own. No forfeit is then provisional, so there is nothing to judge.
-        print("the ledger did not wait for the kiosk, so this scene was not staged")
-        return False
+    assert not ledger.call(f"payments/{sends['b']['id']}")["final"], "the ledger did not wait for the kiosk"
     if trigger:
         world.export("may")
         world.run("audit", "may", "--network", "net/network.json")
@@ -929,7 +945,7 @@ def changes_keep_a_dropped_payment(world, trigger):
     (sale,) = [id for id, it in till["rows"].items() if it["amount"] == 500]
     ledger.stop()
     notaries.lose_disks(world.net)
-    sides = ["--side", "net/s2"]
+    sides = ["--side", "net/s2", "--ignore-notaries"]
     world.run("replace-ledger", "new", "--network", "net/network.json", "--key", "net/keys/0.key", *sides)
     shutil.copy(world.root / "new/ledger.key", world.net / "keys/new.key")
     old = stall.status()["ledger"]

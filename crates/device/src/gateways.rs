@@ -8,6 +8,7 @@
 mod second_process;
 mod signatures;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::Address;
@@ -58,18 +59,53 @@ pub(crate) struct GatewayLink {
     pub was_calm: bool,
 }
 
+/// The gateways whose links have ended before the settlement has listed them. That looks only once an interval, and a
+/// shorter link is enough to fetch checkpoints.
+#[derive(Default)]
+pub(crate) struct DepartedGateways(BTreeMap<Address, Option<GatewayAnswer>>);
+
+impl DepartedGateways {
+    pub fn add(&mut self, gateway: Address, answer: Option<GatewayAnswer>) {
+        let known = self.0.entry(gateway).or_default();
+        *known = answer.or(known.take());
+    }
+
+    pub fn forget_listed(&mut self, list: &GatewayList) {
+        self.0.retain(|gateway, _| list.get(gateway).is_none_or(|version| is_given_up(*version)));
+    }
+}
+
 impl<D: Disk> Device<D> {
     /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
     ///
     /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
-    /// never reach the ledger again. The light wallet at the near end answers for it.
+    /// never reach the ledger again. The light wallet at the near end answers for it. A gateway that has left still counts
+    /// until a [report](Device::set_settlement) lists it.
     pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
         let me = self.cx.identity.address();
-        let links = self.cx.neighbours.iter().filter(move |(peer, it)| !peer.is_circuit() && it.address != me);
-        let has_tip = |peer: Peer| self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
-        let nodes = links.filter(move |(peer, it)| it.is_light || it.gateway.answer.is_some() || has_tip(**peer));
+        let linked = self.cx.neighbours.keys().filter_map(|peer| self.gateway_at(*peer));
         let unchecked = self.tip_check.gateways().filter(move |gateway| *gateway != me).map(|gateway| (gateway, None));
-        nodes.map(|(_, neighbour)| (neighbour.address, neighbour.gateway.answer.clone())).chain(unchecked)
+        let departed = self.full().and_then(|full| full.departed_gateways());
+        linked.chain(unchecked).chain(departed.into_iter().flat_map(|departed| departed.0.clone()))
+    }
+
+    /// Call this before a link is forgotten.
+    pub(crate) fn note_departing_gateway(&mut self, peer: Peer) {
+        if let Some((gateway, answer)) = self.gateway_at(peer)
+            && let Some(full) = self.full_mut()
+        {
+            full.add_departed_gateway(gateway, answer);
+        }
+    }
+
+    fn gateway_at(&self, peer: Peer) -> Option<(Address, Option<GatewayAnswer>)> {
+        let neighbour = self.cx.neighbours.get(&peer)?;
+        let has_tip = self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
+        let is_node = neighbour.is_light || neighbour.gateway.answer.is_some() || has_tip;
+        if !is_node || peer.is_circuit() || neighbour.address == self.cx.identity.address() {
+            return None;
+        }
+        Some((neighbour.address, neighbour.gateway.answer.clone()))
     }
 
     pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {

@@ -10,7 +10,8 @@ use kestrel_store::{Disk, Log};
 use super::Full;
 use super::age::Unstamped;
 use super::signature_requests::SignatureRequests;
-use crate::{Device, GatewayList};
+use crate::gateways::DepartedGateways;
+use crate::{Device, GatewayAnswer, GatewayList};
 
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -132,6 +133,7 @@ impl From<SettlementState> for SettlementReport {
 pub(super) struct Ledger {
     pub report: SettlementReport,
     signature_requests: SignatureRequests,
+    departed_gateways: DepartedGateways,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
     pub unstamped: Option<Unstamped>,
@@ -142,6 +144,7 @@ impl Ledger {
         Self {
             report: SettlementState::Restoring.into(),
             signature_requests: SignatureRequests::default(),
+            departed_gateways: DepartedGateways::default(),
             has_read_database: false,
             unstamped: None,
         }
@@ -177,6 +180,7 @@ impl<D: Disk> Device<D> {
         let full = self.full_mut().expect("only the ledger settles");
         let ledger = full.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();
+        ledger.departed_gateways.forget_listed(&ledger.report.gateways);
         let SettlementReport { state, is_caught_up, confirmed_questions, .. } = ledger.report;
         full.serving.head_queries.confirm(confirmed_questions);
         // An empty database looks whole until the notaries have been heard.
@@ -191,6 +195,17 @@ impl<D: Disk> Device<D> {
 impl<D: Disk> Full<D> {
     pub(crate) fn settlement(&self) -> Option<&SettlementReport> {
         Some(&self.ledger.as_ref()?.report)
+    }
+
+    pub(crate) fn departed_gateways(&self) -> Option<&DepartedGateways> {
+        Some(&self.ledger.as_ref()?.departed_gateways)
+    }
+
+    pub(crate) fn add_departed_gateway(&mut self, gateway: Address, answer: Option<GatewayAnswer>) {
+        if let Some(ledger) = &mut self.ledger {
+            ledger.departed_gateways.add(gateway, answer);
+            ledger.departed_gateways.forget_listed(&ledger.report.gateways);
+        }
     }
 
     pub(crate) fn signature_requests(&mut self) -> Option<(&mut SignatureRequests, &Lattice<Log<D::File>>)> {

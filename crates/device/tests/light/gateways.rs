@@ -25,6 +25,26 @@ fn tell(mesh: &mut Mesh, gateways: &GatewayList) {
     mesh.wait(2);
 }
 
+/// The gateway is new, or the operator has given it up.
+#[test]
+fn a_gateway_that_comes_and_goes_between_two_looks_of_the_settlement_counts_until_it_is_listed() {
+    for (kinds, is_given_up) in [("LG", false), ("LG", true), ("Ll", false)] {
+        let mut mesh = Mesh::new(kinds);
+        let gateway = mesh.address(GATEWAY);
+        let shown = |mesh: &mut Mesh| Vec::from_iter(mesh[LEDGER].linked_gateways().map(|(address, _)| address));
+        let list = if is_given_up { [(gateway, 1)].into() } else { GatewayList::new() };
+        mesh.is_settling = false;
+        tell(&mut mesh, &list);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(1);
+        mesh.cut_off(LEDGER);
+        tell(&mut mesh, &list);
+        assert_eq!(shown(&mut mesh), [gateway], "{kinds}");
+        tell(&mut mesh, &[(gateway, 2)].into());
+        assert_eq!(shown(&mut mesh), []);
+    }
+}
+
 /// A liar has named thousands, and the operator has given them up. The gateway may have been linked meanwhile, or not.
 #[test]
 fn addresses_that_were_given_up_do_not_crowd_a_new_gateway_out_of_a_copy_of_the_list() {
