@@ -568,7 +568,7 @@ def light_history_hides_voided_payment(binary, trigger):
             notaries.lose_disks(mesh.forged)
             new, network = mesh.folder / "new", ["--network", mesh.forged / "network.json"]
             command = [binary, "replace-ledger", new, *network, "--key", mesh.forged / "keys/0.key", "--side", mesh.folder / "side"]
-            subprocess.run(command, check=True, capture_output=True)
+            subprocess.run([*command, "--ignore-notaries"], check=True, capture_output=True)
             ledger.data, ledger.flags = new / "ledger", [*network, "--key", new / "ledger.key"]
         mesh.node(2, "all").start(ledger.start(), stall)
         rig.wait_for(lambda: stall.status()["ledger"] == ledger.status()["address"], 60, "ledger key")

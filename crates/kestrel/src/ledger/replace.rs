@@ -157,7 +157,7 @@ struct Sides {
     gateways: BTreeSet<Address>,
     /// The folders of notaries among them.
     notaries: Vec<NotaryFolder>,
-    /// The serial number of the latest roster that their databases know to have taken over.
+    /// The serial number of the latest roster that their databases know to have taken over, or were made for.
     recorded_roster: Option<u64>,
     /// The notes that the new database inherits.
     notes: NoteChanges,
@@ -240,7 +240,8 @@ impl Sides {
         self.decisions.inherit(database)?;
         let notes = database.notes()?;
         self.gateways.extend(kestrel_ledger::gateways(&notes));
-        self.recorded_roster = self.recorded_roster.max(notes.get(&Note::Notaries).copied());
+        let recorded = notes.get(&Note::Notaries).max(notes.get(&Note::EarliestRoster));
+        self.recorded_roster = self.recorded_roster.max(recorded.copied());
         let inherited = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_) | Note::Waiting(_)));
         for (note, value) in inherited {
             let known = self.notes.entry(note).or_default();

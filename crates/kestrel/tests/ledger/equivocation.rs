@@ -214,7 +214,9 @@ fn miss_a_side(valley: &Valley) -> String {
     let (dump, payer) = (valley.output("dump --data missed").unwrap(), valley.address(1));
     let send = dump.lines().find(|row| row.starts_with(&payer) && row.contains(",send,")).unwrap();
     valley.empty_the_notaries();
-    valley.output("replace-ledger new --network net/network.json --key net/keys/0.key --side net/s2").unwrap();
+    let replace = "replace-ledger new --network net/network.json --key net/keys/0.key --side net/s2";
+    assert!(valley.output(replace).unwrap_err().contains("never served the ledger"));
+    valley.output(&format!("{replace} --ignore-notaries")).unwrap();
     format!("GET /v1/payments/{}", send.split(',').next().unwrap())
 }
 

@@ -227,6 +227,33 @@ fn neither_old_copies_of_retired_notaries_folders_nor_three_copies_of_one_folder
 }
 
 #[test]
+fn new_notaries_are_no_quorum_after_the_rosters_files_are_lost_and_the_old_ones_can_be_named_again() {
+    let valley = Valley::forge();
+    let (_old, ledger) = (valley.four_notaries(), valley.ledger(FLAGS));
+    settled(&[&ledger, &valley.gateway(1)]);
+    valley.wait_until_notaries_are(&ledger, &[0, 1, 2, 3]);
+    valley.output("backup saved --data net/ledger").unwrap();
+    settled(&[&ledger, &valley.gateway(2)]);
+    drop(ledger);
+    let appoint_afresh = |members: &[_]| {
+        for file in ["notaries.json", "net/keys/0.key.notaries"] {
+            fs::remove_file(valley.path(file)).unwrap();
+        }
+        valley.appoint(members).unwrap();
+    };
+    let replace = |side| valley.output(&format!("replace-ledger new {AS_AGENCY} --side {side}")).unwrap_err();
+
+    appoint_afresh(&[4, 5, 6, 7]);
+    let _new = Vec::from_iter((4..8).map(|index| valley.notary(index)));
+    for side in ["saved", "net/s1"] {
+        let refusal = replace(side);
+        assert!(refusal.contains("never served the ledger"), "{refusal}");
+    }
+    appoint_afresh(&[0, 1, 2, 3]);
+    assert!(replace("saved").contains("--trust-notaries keeps it"));
+}
+
+#[test]
 fn a_roster_names_the_earlier_ones_even_in_a_new_file_and_the_ledger_says_when_its_file_is_outdated() {
     let valley = Valley::forge();
     let _notaries = valley.four_notaries();

@@ -39,6 +39,12 @@ pub enum SurveyError {
     /// A ledger's database has recorded a later roster than any that is known.
     #[error("a side has had later notaries than these: name the agency's last roster with --notaries FILE")]
     OldRoster,
+    /// Nothing shows that these notaries have served the ledger, so others may have.
+    #[error(
+        "these notaries have never served the ledger, or have all lost their disks. Name those that did with \
+         --notaries FILE, which `kestrel appoint-notaries` can write again, or give their folders as sides"
+    )]
+    Strangers,
     /// Too few have answered. It has the hosts of the others.
     #[error(
         "too few notaries answer to say how far the ledger had got. Start these, or stop all and give each folder \
@@ -116,7 +122,7 @@ impl Survey {
         };
         let unheard = BTreeSet::from_iter(rosters.iter().filter(|it| !is_heard(it)).flat_map(Roster::members).cloned());
         if unheard.is_empty() {
-            return Ok(());
+            return if self.have_served(&rosters, recorded) { Ok(()) } else { Err(SurveyError::Strangers) };
         }
         let hosts = Vec::from_iter(unheard.intersection(&self.silent).map(|member| member.host.as_str()));
         Err(SurveyError::NoQuorum(hosts.join(", ")))
@@ -191,6 +197,13 @@ impl Survey {
         let known = rosters.last().map(Roster::serial);
         rosters.extend(self.named.iter().flat_map(Rosters::all).filter(|named| Some(named.serial()) > known).cloned());
         rosters
+    }
+
+    /// A roster that was signed after the files of the earlier ones were lost does not name those. So the word of notaries
+    /// that have not taken over counts only if they know the ledger, and no database has recorded any others.
+    fn have_served(&self, rosters: &[Roster], recorded: Option<u64>) -> bool {
+        let is_recorded = rosters.iter().any(|roster| Some(roster.serial()) == recorded);
+        is_recorded || self.configuration().is_some_and(|known| !known.has_gateways() || recorded.is_none())
     }
 
     fn stopped_members(&self, roster: &Roster) -> usize {
