@@ -156,6 +156,44 @@ fn a_session_that_was_slow_to_begin_brings_nothing_that_the_feed_has_brought_mea
     assert_eq!(answers.take(), [true].into());
 }
 
+/// Each gateway pays every two seconds, so no two digests meet or rest. The ledger signs at the given seconds.
+fn trade_until(mesh: &mut Mesh, end: u64, signs_at: impl Fn(u64) -> bool) {
+    for second in mesh.now.as_secs()..end {
+        if second % 2 == 0 {
+            (1..mesh.phones.len()).for_each(|gateway| _ = mesh.pay(gateway).unwrap());
+        }
+        if signs_at(second) {
+            anchor(mesh);
+        }
+        mesh.until(|mesh| mesh.now.as_secs() > second);
+    }
+}
+
+/// Each reconciliation would slow the ledger further, which would make more blocks late.
+#[test]
+fn a_ledger_that_has_every_block_but_signs_late_is_not_asked_to_reconcile() {
+    let mut mesh = settled_star(8);
+    let reconciliations = record(&mut mesh, reconciliation);
+    trade_until(&mut mesh, 200, |second| second % 60 == 0);
+    mesh.until(is_settled);
+    assert_eq!(reconciliations.take().len(), 0);
+}
+
+#[test]
+fn a_gateway_whose_gossip_is_lost_reconciles_soon_if_checkpoints_pass_it_over_and_later_if_none_is_signed() {
+    for (is_signing, end, reconciled) in [(true, 50, &[1][..]), (false, 150, &[1, 2])] {
+        let mut mesh = settled_star(2);
+        mesh.meddler = Box::new(|from, message| match message {
+            Message::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_)) if from == 1 => vec![],
+            Message::Owner(_) | Message::Expedited(_) | Message::Light(_) if from == 1 => vec![],
+            _ => vec![message],
+        });
+        let reconciliations = record(&mut mesh, |from, message| Some(reconciliation(from, message)?.0));
+        trade_until(&mut mesh, end, |_| is_signing);
+        assert_eq!(Vec::from_iter(reconciliations.take()), reconciled, "signing: {is_signing}");
+    }
+}
+
 fn is_level(mesh: &Mesh, gateway: usize) -> bool {
     mesh.phones[gateway].lattice().last_checkpoint() == mesh.phones[LEDGER].lattice().last_checkpoint()
 }

@@ -13,6 +13,10 @@ use crate::{Clock, Peer, Role, Timer};
 
 /// A reconciliation of this many accounts takes about as long again as one of none.
 const ACCOUNTS_A_BACKOFF: u32 = 80_000;
+/// A ledger that is slow makes a block late at every gateway, and their sessions would keep it slow. So on an uplink a late
+/// block is overdue only once so many checkpoints have passed it over, or after so many times the usual wait.
+const PASSING_CHECKPOINTS: u64 = 8;
+const WAITS_FOR_SLOW_LEDGER: u32 = 6;
 
 pub(super) struct Trigger {
     link: LinkKind,
@@ -64,8 +68,8 @@ enum LinkKind {
 /// Watches the oldest block that is not final yet.
 struct FinalityWatch {
     from: u32,
-    /// Since when it has been the oldest.
-    since: Option<Duration>,
+    /// Since when it has been the oldest, and how many checkpoints counted then.
+    since: Option<(Duration, u64)>,
     /// Whether that has been so for too long. It ends if the block becomes final before a session can start.
     is_overdue: bool,
 }
@@ -137,7 +141,7 @@ impl Trigger {
             self.finality.since = None;
         }
         if matches!(self.link, LinkKind::ToLedger | LinkKind::Circuit) {
-            self.finality.observe(cx.clock, cx.lattice);
+            self.finality.observe(cx.clock, cx.lattice, self.link);
         }
     }
 
@@ -231,12 +235,17 @@ impl Trigger {
 }
 
 impl FinalityWatch {
-    fn observe<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>) {
+    fn observe<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, link: LinkKind) {
         let Self { from, since, is_overdue } = self;
+        let counted = lattice.last_checkpoint().0;
         let open = (*from..lattice.len()).find(|at| !lattice.status(Ref(*at)).is_final);
         if open != Some(*from) || since.is_none() {
-            (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| clock.now()));
+            (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| (clock.now(), counted)));
         }
-        *is_overdue = since.is_some_and(|since| clock.expired(Timer::OverdueBlock, since));
+        *is_overdue = since.is_some_and(|(since, counted_then)| {
+            let is_ledger_slow = link == LinkKind::ToLedger && counted < counted_then + PASSING_CHECKPOINTS;
+            let waits = if is_ledger_slow { WAITS_FOR_SLOW_LEDGER } else { 1 };
+            clock.reached(since + Timer::OverdueBlock.period() * waits)
+        });
     }
 }
