@@ -6,6 +6,7 @@
 //!    That checkpoint's entry keeps the list, so that it outlasts the ledger's folder.
 //! 2. The agency's node signs it, so that a stolen ledger key can forgive nothing. Devices offer it on each new link, and keep it for good.
 //! 3. A person may find that a listed loss was never made good. The agency's node then signs an amended one, which replaces it.
+//!    If it was on an old disk, and so left out an earlier amendment, it signs the two together once it meets that.
 //!
 //! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
 
@@ -117,17 +118,24 @@ impl WriteOffs {
                 }
             }
             (WriteOffMessage::Supply(write_off, signature), held)
-                if held.as_ref().is_none_or(|(ours, _)| write_off.replaces(ours))
-                    && network.agency().signed(Domain::WriteOff, &write_off.digest(network), &signature) =>
+                if network.agency().signed(Domain::WriteOff, &write_off.digest(network), &signature) =>
             {
-                self.hold(cx, role, write_off, signature);
+                let Some((ours, _)) = held else { return self.hold(cx, role, write_off, signature) };
+                let joined = ours.join(&write_off);
+                if is_agency && joined != *ours && joined != write_off {
+                    self.sign(cx, role, joined);
+                } else if write_off.replaces(ours) {
+                    self.hold(cx, role, write_off, signature);
+                }
             }
-            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => {
-                let signature = cx.identity.key.sign(Domain::WriteOff, &list.digest(network));
-                self.hold(cx, role, list, signature);
-            }
+            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => self.sign(cx, role, list),
             _ => {}
         }
+    }
+
+    fn sign<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, write_off: WriteOff) {
+        let signature = cx.identity.key.sign(Domain::WriteOff, &write_off.digest(role.network()));
+        self.hold(cx, role, write_off, signature);
     }
 
     fn hold<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, write_off: WriteOff, signature: Signature) {
@@ -169,8 +177,7 @@ impl<D: Disk> Device<D> {
     /// On the agency's node, signs and spreads a write-off in which a person has reinstated some debts.
     pub fn amend_write_off(&mut self, amended: WriteOff) {
         if self.write_offs.stored.signed.as_ref().is_some_and(|(held, _)| amended.replaces(held)) {
-            let signature = self.cx.identity.key.sign(Domain::WriteOff, &amended.digest(self.role.network()));
-            self.write_offs.hold(&mut self.cx, &mut self.role, amended, signature);
+            self.write_offs.sign(&mut self.cx, &mut self.role, amended);
             self.sleep.has_news = true;
         }
     }

@@ -1060,3 +1060,31 @@ fn a_second_write_off_forgives_no_debt_from_after_the_upgrade() {
     mesh.join(LEDGER, GATEWAY);
     mesh.within(30, |mesh| arrears(mesh, PAYER) == PRICE && mesh[AGENCY].signed_write_off().unwrap().0.sends() == 0);
 }
+
+#[test]
+fn an_amendment_of_the_write_off_on_an_old_disk_neither_undoes_an_earlier_one_nor_loses_to_it() {
+    for cents in [[100, 200], [200, 100]] {
+        let mut mesh = Mesh::new(KINDS_WITH_AGENCY[1]);
+        let (_, lost) = fork(&mut mesh, BALANCE);
+        let short = mesh.pay(STALL, SUPPLIER, BALANCE + 1900);
+        hamlet_comes_to_town(&mut mesh);
+        upgrade(&mut mesh);
+        mesh.chain(&[AGENCY, LEDGER, GATEWAY]);
+        mesh.wait(30);
+        mesh[AGENCY].sync().unwrap();
+        for (send, cents, old_folder) in [(lost, cents[0], mesh.backup(AGENCY)), (short, cents[1], mesh.backup(AGENCY))]
+        {
+            mesh.start_from(AGENCY, old_folder);
+            let lattice = mesh[AGENCY].lattice();
+            let mut amended = lattice.write_off().clone();
+            assert!(amended.reinstate(lattice, lattice.find(&send).unwrap(), cents));
+            mesh[AGENCY].amend_write_off(amended);
+            mesh.join(AGENCY, LEDGER);
+            mesh.wait(30);
+        }
+        for node in [AGENCY, LEDGER, GATEWAY] {
+            let (write_off, _) = mesh[node].signed_write_off().unwrap();
+            assert_eq!([lost, short].map(|send| write_off.spared(&send, PRICE)), cents, "{node}");
+        }
+    }
+}

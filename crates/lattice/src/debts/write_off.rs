@@ -118,6 +118,18 @@ impl WriteOff {
         true
     }
 
+    /// Adds the debts that another amendment of the same list has reinstated.
+    pub fn join(&self, other: &Self) -> Self {
+        let mut joined = self.clone();
+        if self.checkpoint == other.checkpoint && self.sends.keys().eq(other.sends.keys()) {
+            for (ours, theirs) in joined.sends.values_mut().zip(other.sends.values()) {
+                *ours =
+                    Entry { spared: ours.spared.max(theirs.spared), forfeited: ours.forfeited.min(theirs.forfeited) };
+            }
+        }
+        joined
+    }
+
     /// Grows with each cent that is reinstated.
     fn revision(&self) -> i128 {
         self.sends.values().map(|entry| i128::from(entry.spared) - i128::from(entry.forfeited)).sum()
