@@ -34,7 +34,9 @@ fn a_gateway_that_comes_and_goes_between_two_looks_of_the_settlement_counts_unti
         let shown = |mesh: &mut Mesh| Vec::from_iter(mesh[LEDGER].linked_gateways().map(|(address, _)| address));
         let list = if is_given_up { [(gateway, 1)].into() } else { GatewayList::new() };
         mesh.is_settling = false;
+        tell(&mut mesh, &[(gateway, 0)].into());
         tell(&mut mesh, &list);
+        assert_eq!(shown(&mut mesh), []);
         mesh.join(LEDGER, GATEWAY);
         mesh.wait(1);
         mesh.cut_off(LEDGER);

@@ -1,6 +1,7 @@
 //! Light wallets that no route joins to a full node.
 
 use kestrel_device::Message;
+use kestrel_device::{SettlementReport, SettlementState};
 use kestrel_lattice::Verdict;
 use kestrel_wallet::Check;
 
@@ -112,6 +113,9 @@ fn stalls_that_were_paid_the_same_money_learn_of_it_when_they_meet_and_tell_the_
 #[test]
 fn a_full_node_that_reaches_the_ledger_over_a_circuit_is_not_taken_for_a_gateway() {
     let (mut mesh, gateway, wallet, phone) = (Mesh::new("LGlF"), 1, 2, 3);
+    // Each has visited the ledger while the mesh was set up, and would count until a report had listed it.
+    let gateways = [gateway, wallet, phone].map(|node| (mesh.address(node), 0)).into();
+    mesh[LEDGER].set_settlement(SettlementReport { gateways, ..SettlementState::Signing.into() });
     mesh.chain(&[gateway, LEDGER, wallet, phone]);
     let send = mesh.pay(gateway, wallet, 1);
     mesh.within(60, |mesh| mesh.is_final(phone, &send));
