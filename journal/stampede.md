@@ -41,9 +41,12 @@ Every gateway then had an overdue block, which starts a session.
 
 Run 5 did not get over that. Its ledger had about half a core, and signed a checkpoint every two seconds. At the end the median gateway was 29 s behind, and the worst 255 s.
 We infer a loop: sessions keep the ledger slow, and a slow ledger makes more blocks overdue. Its reconciliations then outlast 30 s, so the limit of twelve does not hold either.
-A gateway would have to tell a block that the ledger lacks from one that it has yet to anchor, and could then send just that block again. That was not built, and no test in CI shows the loop.
+
+**The first half of that loop has since been cut.** On an uplink a late block now calls for a session only once eight checkpoints have passed it over, or after two minutes.
+In `a_ledger_that_has_every_block_but_signs_late…` eight busy gateways start no session, though the ledger signs only once a minute. Run 5 has not been repeated, so whether it would now recover is not known.
 
 ## Costs
+- If the gossip drops a busy gateway's block while the ledger signs next to nothing, a session brings it after 120 s, and not 20.
 - Gateways that hold the same small backlog, of up to 4,096 blocks, may each upload it. Larger ones are still fetched once.
 - At full size the sixtieth gateway waits for four groups of twelve before it. `settle.py` was not run again, so what that adds to a drain is not known.
 - A delta that a full disk has dropped is not pushed again, and a session brings its blocks.

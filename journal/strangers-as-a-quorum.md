@@ -6,7 +6,7 @@
 
 **Cause.** A roster names the earlier ones only if their files are there when it is signed. The command took any quorum's silence for proof that nothing more had been released.
 
-**Fix.** Notaries count only if they have taken over for this ledger, or a side's database records their roster. Those that know the ledger and have yet to take over count if no side records any roster.
+**Fix.** Notaries count only if they have taken over for this ledger, or a side's database records their roster or was made for it. Those that know the ledger and have yet to take over count if no side records any roster.
 Otherwise the command refuses. The operator can appoint the old notaries again, give their folders, or give `--ignore-notaries`.
 
 **Cost.** `--ignore-notaries` is now needed if the ledger has never run with its notaries, or if all have lost their disks and only gateways' folders are given. Both look like the wrong roster.
