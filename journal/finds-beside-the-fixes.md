@@ -13,7 +13,7 @@ An independent test of the fixes to the books, the notaries and closed relays fo
 | Seen | Cause |
 |---|---|
 | A stall behind a closed relay accepted spent money. | `review_closed_route` counted only routes to the ledger. [Fixed](closed-relay-to-a-kiosk.md). |
-| New, empty notaries passed for a quorum. | `require_quorum` ignores an earlier roster that the backup records. |
+| New, empty notaries passed for a quorum. | `require_quorum` ignores an earlier roster that the backup records. That is [fixed](strangers-as-a-quorum.md). |
 | A closing merged two of six households with one number. | `MOST_COMPARED` never shows that pair, so no decision sets them apart. |
 | A closing merged a stranger into one who had once lost a phone. | `may_be_own` takes any account that no decision has set apart. |
 | A refused approval barred a restore. | `are_behind` counts approvals whose calls failed. |
@@ -22,7 +22,7 @@ An independent test of the fixes to the books, the notaries and closed relays fo
 ## Seen in CI, and not traced
 All are from 7bfab5ed, or builds just before it.
 - In `a_provisional_forfeit_is_paid` an assertion failed in 4 of 6 runs, and in none of 4 at 3118440a. It is most likely that the ledger still waits for its kiosk, though 16 further tries of that step all held.
-  **The case now judges nothing when that happens, which is weaker.**
+  That has since been [traced and fixed](briefly-linked-gateway.md), and the case has its assertion again.
 - Seed 1000000015 left a settled balance too low in a mesh of 28 wallets. It has since been [traced and fixed](dead-end-crowd.md).
 - The restarted phone in `codes.test.js` [timed out once](busy-camera.md).
 

@@ -14,4 +14,4 @@
 
 What can be known is used: the ledger drops a recall if it has heard of any use by the time that its notaries are asked to vote.
 
-**Test.** `a_recall_spares_an_account_whose_use_has_yet_to_reach_the_ledger` is expected to fail.
+**Test.** `recall_closes_an_account_that_is_used…` is expected to fail.

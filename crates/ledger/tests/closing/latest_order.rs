@@ -56,20 +56,6 @@ fn a_recall_that_has_waited_closes_only_an_account_that_is_as_the_agency_saw_it(
     assert_eq!(Vec::from_iter(office.ledger.lattice.closed_accounts()), [office.account(idle)]);
 }
 
-/// The owner has collected her grant in a valley that is cut off. The ledger holds what it would if she had never come.
-#[test]
-#[should_panic(expected = "an account in use is closed")]
-fn a_recall_spares_an_account_whose_use_has_yet_to_reach_the_ledger() {
-    let mut office = Office::new();
-    let grant = office.open_with_grant(10);
-    office.finish();
-    let mut valley = Office::new();
-    assert_eq!(valley.open_with_grant(10), grant);
-    valley.sign(10, Body::Receive { source: grant });
-    office.give(office.recall(10, 10, 1), MINUTE);
-    assert_eq!(office.heir_of(10), None, "an account in use is closed");
-}
-
 #[test]
 fn a_recall_waits_for_the_end_of_a_bundle() {
     let mut office = Office::new();
