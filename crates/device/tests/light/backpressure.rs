@@ -143,3 +143,21 @@ fn a_crowd_in_the_dead_end_of_a_false_shortcut_is_no_overload() {
     mesh.throughout(15, |mesh| sends.iter().all(|(wallet, send)| !mesh.is_final(*wallet, send)));
     mesh.within(30, |mesh| sends.iter().all(|(wallet, send)| mesh.is_final(*wallet, send)));
 }
+
+#[test]
+fn a_payer_behind_an_overloaded_relay_finds_her_payees_by_another_way() {
+    let (mut mesh, relay, payer) = (Mesh::new("LGlllllll"), 2, 5);
+    mesh.chain(&[LEDGER, GATEWAY, relay, payer, 4, 3, GATEWAY]);
+    mesh.wait(60);
+    mesh.meddle(move |_, to, message| match message {
+        Message::Light(Light::Query { .. }) if to == relay => Vec::new(),
+        _ => vec![message],
+    });
+    for payee in payer + 1..=payer + 3 {
+        let order = mesh.order(payee, 5);
+        mesh.within(4, |mesh| {
+            plead_overload(mesh, relay);
+            mesh[payer].pay(&order).is_ok()
+        });
+    }
+}
