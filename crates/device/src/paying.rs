@@ -117,7 +117,7 @@ impl<D: Disk> Device<D> {
         }
         let sale = request.map(|request| Sale { payee: order.to, request });
         if let Some(sale) = &sale {
-            self.sale_paid(sale).allow(order.amount)?;
+            self.check_sale(order, earlier, sale)?;
         }
         if self.is_owner_closed() {
             return Err(Refusal::Closed);
@@ -125,10 +125,7 @@ impl<D: Disk> Device<D> {
         if self.repay_due() {
             return Err(Refusal::Checking);
         }
-        match self.maybe_paid(order)? {
-            Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
-            _ => {}
-        }
+        self.check_distinct(order, earlier)?;
         self.look_up_payee(order.to);
         self.claim_batch_for(order)?;
         let offered = self.day_offered_by(order.to, request);
@@ -221,6 +218,14 @@ impl<D: Disk> Device<D> {
     /// See [`Owner::maybe_paid`].
     pub fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> {
         self.account.as_mut().ok_or(Refusal::NotReady)?.owner.maybe_paid(&*self.role.view(), order)
+    }
+
+    /// Refuses an order that may be a retry of a payment, unless that is the `earlier` one.
+    pub fn check_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<(), Refusal> {
+        match self.maybe_paid(order)? {
+            Some(id) if Some(id) != earlier => Err(Refusal::MaybePaid(id)),
+            _ => Ok(()),
+        }
     }
 
     /// The block that was signed for this order before, if one was.

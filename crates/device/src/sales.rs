@@ -1,9 +1,9 @@
 //! The requests that the owner has read and paid.
 
-use kestrel_lattice::Amount;
+use kestrel_lattice::{Amount, BlockId};
 use kestrel_store::Disk;
 use kestrel_wallet::note::Sale;
-use kestrel_wallet::{LogEntry, Refusal, SalePaid};
+use kestrel_wallet::{LogEntry, Order, Refusal, SalePaid};
 
 use crate::Device;
 
@@ -28,6 +28,15 @@ impl<D: Disk> Device<D> {
             }
         }
         paid
+    }
+
+    /// Refuses an order for more than is left of its sale. One that a lost disk may have paid is not called unpaid.
+    pub fn check_sale(&mut self, order: &Order, earlier: Option<BlockId>, sale: &Sale) -> Result<(), Refusal> {
+        let paid = self.sale_paid(sale);
+        if paid.sends.iter().any(|(send, amount)| *amount == order.amount && self.is_saved(send).is_none()) {
+            self.check_distinct(order, earlier)?;
+        }
+        paid.allow(order.amount)
     }
 
     /// Call it just before the proposed send is logged. The log keeps no entry without those before it, so no crash leaves

@@ -30,8 +30,10 @@ const MOST_TRIES: u8 = 12;
 const SINGLE_PATH_TRIES: u8 = 2;
 /// So many of the owner's undelivered notes are sent at a time across relays, and as many to payees in range.
 const MOST_OUTGOING: usize = 32;
-/// A neighbour may bring so many messages about notes at once, and then one in each [`Timer::NoteRefill`].
+/// A neighbour may bring so many searches for other payees at once, and then one in each [`Timer::NoteRefill`].
 const BURST: u32 = 128;
+/// All else has its own budget, which no flood uses up. It has room for what follows each search along a link.
+const STEPS_A_SEARCH: u32 = 2;
 
 pub(crate) struct Notes<F> {
     owner: Address,
@@ -50,7 +52,8 @@ pub(crate) struct Notes<F> {
     returning: Vec<Returning>,
     enquiries: Vec<Enquiry>,
     enrolled: Vec<Address>,
-    budgets: Meter,
+    search_budgets: Meter,
+    step_budgets: Meter,
 }
 
 struct Outgoing {
@@ -80,7 +83,8 @@ impl<F: File> Notes<F> {
             returning: Vec::new(),
             enquiries: Vec::new(),
             enrolled: Vec::new(),
-            budgets: Meter::new(BURST, Timer::NoteRefill.period()),
+            search_budgets: Meter::new(BURST, Timer::NoteRefill.period()),
+            step_budgets: Meter::new(BURST * STEPS_A_SEARCH, Timer::NoteRefill.period() / STEPS_A_SEARCH),
         })
     }
 
@@ -140,7 +144,11 @@ impl<F: File> Notes<F> {
     }
 
     pub fn hear<D>(&mut self, cx: &mut Context<D>, network: &Network, peer: Peer, message: NoteMessage) {
-        if !self.budgets.take(cx.clock.now(), cx.address_of(peer)) {
+        let budgets = match &message {
+            NoteMessage::Relayed(_, NoteStep::Search { payee, .. }) if *payee != self.owner => &mut self.search_budgets,
+            _ => &mut self.step_budgets,
+        };
+        if !budgets.take(cx.clock.now(), cx.address_of(peer)) {
             return;
         }
         match message {

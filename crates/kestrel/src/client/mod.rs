@@ -300,6 +300,9 @@ fn history(api: &Api, most: usize) -> Result<Value> {
     while let Some(cursor) = from.filter(|_| payments.len() < most) {
         let page = api.get(&format!("history?limit={}{cursor}", most - payments.len()))?;
         if cursor.is_empty() {
+            if page["incomplete"] == true {
+                eprintln!("this list may be incomplete, because the wallet is still fetching earlier payments");
+            }
             for id in words::list(&page["undecided"]).filter_map(Value::as_str) {
                 eprintln!("not listed, because a new ledger key has voided its proof: the payment {id} to you");
             }

@@ -101,11 +101,7 @@ impl Phone {
         let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
         let Some(mut permit) = self.pin.try_permit(locked) else {
             // A retry signs no payment.
-            let payee = order.to;
-            let payment = self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked))?;
-            let note = Note { send: payment.id, payee, request, time, words };
-            self.handle.with(move |device| restore_note(device, note)).await.map_err(|_| Error::PaidButStopped)?;
-            return Ok(payment);
+            return self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked).into());
         };
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
@@ -141,22 +137,22 @@ impl Phone {
         Ok(Payment { payee_unchecked, ..payment })
     }
 
-    /// The payment that this order's key has signed, if any. It signs nothing, and refuses an order that may be
-    /// paid already just as [`Phone::pay`] would.
+    /// The payment that this order's key has signed, if any. It signs no payment, and refuses an order that may be
+    /// paid already just as [`Phone::pay`] would. It sends the payment's note if a crash has lost that.
     pub async fn find_order(&self, order: Order<'_>) -> Result<Option<Payment>, Error> {
+        let (words, time) = (order.words.clone(), seconds_of(&*self.clock));
         let (request, distinct_from, order) = (order.request, order.distinct_from, self.dated(order));
         let find = move |device: &mut Device<Folder>| {
             if let Some(id) = already_paid(device, &order, request)? {
+                restore_note(device, Note { send: id, payee: order.to, request, time, words });
                 let payee_unchecked = payee_unchecked(device, &order);
                 return Ok(Some(Payment { payee_unchecked, ..describe_repeat(device, &id)? }));
             }
             if let Some(request) = request {
-                device.sale_paid(&Sale { payee: order.to, request }).allow(order.amount)?;
+                device.check_sale(&order, distinct_from, &Sale { payee: order.to, request })?;
             }
-            match device.maybe_paid(&order)? {
-                Some(earlier) if Some(earlier) != distinct_from => Err(Refusal::MaybePaid(earlier).into()),
-                _ => Ok(None),
-            }
+            device.check_distinct(&order, distinct_from)?;
+            Ok(None)
         };
         self.handle.with(find).await?
     }

@@ -13,6 +13,7 @@ import { oneAtATime, state } from "./state.js";
 import { unfinishedSaleOf } from "./unfinished.js";
 
 const PAGE = 20;
+const RELOAD_INCOMPLETE_MS = 5000;
 const MOST_PAGES_AT_ONCE = 5;
 const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
@@ -66,6 +67,7 @@ function balanceOf({ money: has, last_known_balance: last, limit }) {
 
 function history(watch, left) {
   const [list, more] = [h("ul.history"), h("button", { hidden: true }, t("older"))];
+  const incomplete = h("p.soft", { hidden: true }, t("history-incomplete"));
   // By their id. `older` is where the next page ends, or null if there is none.
   let [payments, older, isStale] = [new Map(), null, true];
   // Those that the node told of while a page was on its way, and so may be newer than that page's.
@@ -95,6 +97,7 @@ function history(watch, left) {
     });
     payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.id, payment]), ...overtaken]);
     older = page.next;
+    if (isFirst) incomplete.hidden = !page.incomplete;
     pagesLoaded = isFirst ? pages : pagesLoaded + 1;
     draw();
   }, left);
@@ -112,7 +115,13 @@ function history(watch, left) {
     undecided = state.wallet.undecided;
     if (isStale) load();
   });
-  return [list, more];
+  // No event tells that the history has become complete.
+  const timer = setInterval(() => {
+    isStale ||= !incomplete.hidden;
+    if (isStale) load();
+  }, RELOAD_INCOMPLETE_MS);
+  left.addEventListener("abort", () => clearInterval(timer));
+  return [list, incomplete, more];
 }
 
 function row(payment) {

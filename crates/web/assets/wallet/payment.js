@@ -10,7 +10,7 @@ import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to 
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
-import { unfinishedSaleOf } from "./unfinished.js";
+import { unfinishedSaleOf, wasLeftRisky } from "./unfinished.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
@@ -82,7 +82,11 @@ export const adviceBanner = (advice, payment) => banner(advice, ADVICE_ICONS[adv
  */
 export const isEarlierIncome = (payment) => payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed";
 
-export const earlierSale = (payment) => [banner("earlier", "wait", t("earlier-sale"), payment), note("care", "warning", t("earlier-sale-means"))];
+/** @param {any} payment */
+export function earlierSale(payment) {
+  const what = payment.advice === "accept" && wasLeftRisky(payment.id) ? "once-risky" : "earlier";
+  return [banner("earlier", "wait", t(`${what}-sale`), payment), note("care", "warning", t(`${what}-sale-means`))];
+}
 
 /** @type {(sale: import("./unfinished.js").Unfinished) => string} */
 const toSale = ({ amount, key }) => to("sale", { amount, key });

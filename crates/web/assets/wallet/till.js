@@ -9,7 +9,7 @@ import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, noteName, shownBefore, unfinished } from "./unfinished.js";
+import { begin, finish, noteName, noteRisky, shownBefore, unfinished } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -33,7 +33,10 @@ export function beginSale(amount) {
   location.replace(to("till", { amount, key }));
 }
 
-/** @returns {?{key: string, shownBefore: string[]}} */
+/**
+ * `isShared` says that another tab may finish it first.
+ * @returns {?{key: string, shownBefore: string[], isShared: boolean}}
+ */
 const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
 
 /**
@@ -41,20 +44,22 @@ const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
  * @param {string} key
  */
 function serve(key) {
-  if (currentSale()?.key !== key) sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: shownBefore(key) }));
+  if (currentSale()?.key === key) return;
+  sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: shownBefore(key), isShared: Boolean(unfinished(key)) }));
 }
 
 export const endSale = () => sessionStorage.removeItem("sale");
 
 /**
- * Whether this tab has moved on to another customer. So it has if it showed one of these payments before the sale began,
- * which a node on an old disk cannot know.
+ * Whether another tab has finished a sale, or this one has moved on to another customer. So it has if it showed one of
+ * these payments before the sale began, which a node on an old disk cannot know.
  * @param {string} key
  * @param {Payment[]} payments
  */
 function isEarlier(key, payments) {
   const current = currentSale();
-  return current?.key !== key || payments.some(({ id }) => current.shownBefore.includes(id));
+  if (current?.key !== key || (current.isShared && !unfinished(key))) return true;
+  return payments.some(({ id }) => current.shownBefore.includes(id));
 }
 
 /** @param {AbortSignal} left */
@@ -144,12 +149,16 @@ export function sale(request, screen) {
     const title = (payment) => payments.length > 1 && h("h2.row.instalment", {}, h("span.grow", {}, money(payment.amount)), markOf(payment));
     show(
       live,
-      isPast ? earlierSale(whole) : adviceBanner(advice, whole),
+      isPast ? earlierSale({ ...whole, advice }) : adviceBanner(advice, whole),
       doubts(otherAmount(request, whole.amount)),
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
     for (const { id } of payments) noteShown(id);
     if (!document.hidden && (isPast || advice === "accept" || advice === "risky")) {
+      if (!isPast) {
+        sessionStorage.setItem("sale", JSON.stringify({ ...currentSale(), isShared: false }));
+        noteRisky(payments.map(({ id }) => id), advice === "risky");
+      }
       finish(request.key);
       returnHere(false);
     }
@@ -157,6 +166,7 @@ export function sale(request, screen) {
     return advice !== "accept" || payments.some((payment) => payment.can_flip);
   });
   document.addEventListener("visibilitychange", refresh, { signal: screen.left });
+  addEventListener("storage", refresh, { signal: screen.left });
   return [heading(t("payment")), live, offer, h("a.button.main", { href: to("request") }, icon("code"), t("next-customer"))];
 }
 

@@ -40,12 +40,13 @@ export function finish(key) {
 }
 
 /**
- * The unfinished sale that has counted a payment, unless that is rejected.
- * @param {{counted_for: ?string, stage: string}} payment
+ * The unfinished sale that a payment is for, unless that is rejected. Only an open till counts one, so its note will do.
+ * @param {{counted_for: ?string, note: ?{request: ?string}, direction: string, stage: string}} payment
  * @returns {Unfinished | undefined}
  */
-export function unfinishedSaleOf({ counted_for: name, stage }) {
-  if (!name || stage === "rejected") return undefined;
+export function unfinishedSaleOf({ counted_for: counted, note, direction, stage }) {
+  const name = counted ?? note?.request;
+  if (!name || direction !== "in" || stage === "rejected") return undefined;
   return all().find((sale) => sale.name === name);
 }
 
@@ -57,4 +58,19 @@ export function unfinishedSaleOf({ counted_for: name, stage }) {
 export function shownBefore(key) {
   const [shown, sale] = [recall("shown", []), unfinished(key)];
   return sale ? shown.slice(0, shown.indexOf(sale.lastShown) + 1) : shown;
+}
+
+/**
+ * Whether a payment's sale was last shown as Risky. Only the owner knows if she then handed over the goods.
+ * @param {string} id
+ */
+export const wasLeftRisky = (id) => recall("risky", []).includes(id);
+
+/**
+ * @param {string[]} ids
+ * @param {boolean} isRisky
+ */
+export function noteRisky(ids, isRisky) {
+  const others = recall("risky", []).filter((/** @type {string} */ id) => !ids.includes(id));
+  remember("risky", (isRisky ? [...others, ...ids] : others).slice(-MOST_UNFINISHED));
 }

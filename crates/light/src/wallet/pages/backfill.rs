@@ -83,10 +83,10 @@ impl Backfill {
 impl LightWallet {
     /// Whether the wallet knows of earlier payments that its history has yet to list.
     pub fn is_refilling_history(&self) -> bool {
-        let lacks_incomes = !self.payments.unseen.is_empty() || self.payments.hidden_claims_before(u32::MAX).is_some();
+        let may_list_claims = self.payments.hidden_claims_before(u32::MAX).is_some() && !self.has_history_overflowed();
         let is_reading = self.payments.memory.lacking().is_some() || self.pages.current(Purpose::OwnBranch).is_some();
         let is_looking_up = self.lookups.is_fetching_any() || self.may_lack_rejected_incomes();
-        is_reading || is_looking_up || lacks_incomes && !self.has_history_overflowed()
+        is_reading || is_looking_up || may_list_claims || !self.payments.unseen.is_empty()
     }
 
     pub(super) fn list_old_payment(&mut self, send: BlockId, page: &Run) {

@@ -1,0 +1,80 @@
+// Sales that the owner has left, and comes back to.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { LIGHT, ask, headline, market } from "./market.js";
+import { sees, tap, until } from "./rig.js";
+
+for (const how of ["control: the till has seen the part", "she has tapped Back", "the node has restarted"]) {
+  test(`a part of an unfinished sale is not accepted in the history (${how})`, async (t) => {
+    const { rig, gateway, stall, resident, till } = await market(t, LIGHT);
+    rig.handsOverTokens = false;
+    const code = await ask(till, "45");
+    let page = till;
+    if (how.includes("Back")) await tap(till, "Back");
+    if (how.includes("restarted")) {
+      await stall.stop("SIGKILL");
+      await (await stall.start([gateway])).ready();
+      page = await till.context().newPage();
+      await page.goto(stall.link);
+    }
+    const { id } = await resident.payCode(code, 450);
+    if (how.includes("control")) {
+      await sees(till, ".note", "paid so far");
+      await tap(till, "Back");
+    }
+    await until(async () => (await stall.call(`history/${id}`)).note);
+    await until(async () => (await stall.call(`history/${id}`)).advice === "accept");
+    await page.locator(".history a", { hasText: "4.50" }).tap();
+    await sees(page, ".banner .total", "4.50");
+    assert.equal(await headline(page), "Unfinished sale");
+  });
+}
+
+for (const how of ["control: in the same tab", "in a second tab after a restart"]) {
+  test(`a waiting sale is handed over once (${how})`, async (t) => {
+    const { rig, gateway, stall, resident, till } = await market(t, LIGHT);
+    rig.handsOverTokens = false;
+    const code = await ask(till, "12");
+    for (const notary of rig.notaries) notary.kill("SIGSTOP");
+    await resident.payCode(code);
+    await sees(till, ".banner h2", "Wait");
+    if (how.includes("restart")) {
+      await stall.stop("SIGKILL");
+      await stall.start([gateway]);
+      await sees(till, "#notices", "locked");
+    }
+    const page = how.includes("second") ? await till.context().newPage() : till;
+    if (page !== till) await page.goto(stall.link);
+    for (const notary of rig.notaries) notary.kill("SIGCONT");
+    if (page !== till) await page.locator(".history a", { hasText: "12.00" }).tap();
+    await sees(page, ".banner h2", /Hand it over|Earlier sale/);
+    const first = await headline(page);
+    if (first === "Hand it over") await tap(page, "Next customer");
+    if (page === till) await till.goBack();
+    if (how.includes("restart")) await till.goto(stall.link);
+    await sees(till, ".banner h2", /Hand it over|Earlier sale/);
+    assert.deepEqual([first, await headline(till)].sort(), ["Earlier sale", "Hand it over"]);
+  });
+}
+
+for (const [how, limit, first, last] of [["control: within her limit", 10_000, "Wait", "Hand it over"], ["above her limit", 1000, "Risky", "No longer risky"]]) {
+  test(`a sale that she has put off until it is final is not called served (${how})`, async (t) => {
+    const { rig, stall, resident, till } = await market(t, LIGHT);
+    const headers = { Authorization: `Bearer ${stall.token}`, "Content-Type": "application/json" };
+    await fetch(`http://${stall.at}/v1/wallet/limit`, { method: "PUT", headers, body: JSON.stringify({ limit }) });
+    const code = await ask(till, "12");
+    for (const notary of rig.notaries) notary.kill("SIGSTOP");
+    const { id } = await resident.payCode(code);
+    await sees(till, ".banner h2", first);
+    t.diagnostic(await headline(till));
+    await tap(till, "Next customer");
+    await till.getByLabel("How much?").waitFor();
+    for (const notary of rig.notaries) notary.kill("SIGCONT");
+    await until(async () => (await stall.call(`history/${id}`)).advice === "accept");
+    await tap(till, "Back");
+    await till.locator(".history a", { hasText: "12.00" }).tap();
+    await sees(till, ".banner h2", /Hand it over|Earlier sale|No longer risky/);
+    assert.equal(await headline(till), last);
+  });
+}
