@@ -78,3 +78,14 @@ for (const [how, limit, first, last] of [["control: within her limit", 10_000, "
     assert.equal(await headline(till), last);
   });
 }
+
+test("the home screen says that the history is incomplete, for as long as the node does", async (t) => {
+  const { till } = await market(t, LIGHT);
+  await sees(till, ".history", "50.00");
+  await till.route("**/v1/history?*", (route) => route.fulfill({ json: { payments: [], undecided: [], next: null, incomplete: true } }));
+  await till.reload();
+  const warning = till.getByText("Some earlier payments may not be shown yet");
+  await warning.waitFor();
+  await till.unrouteAll({ behavior: "wait" });
+  await warning.waitFor({ state: "hidden" });
+});

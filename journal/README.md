@@ -364,6 +364,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A new link returned to a sale that had been served](served-sale-reopened.md) |
 | | [A scan never ended](busy-camera.md) |
 | | [The wallet's known issues that had no test](untested-wallet-issues.md) |
+| | [Sales that the owner had left](left-sales.md) |
+| | [Notes that did not come, and histories that passed for whole](notes-and-histories.md) |
 | | [One request was paid twice](one-request-paid-twice.md) |
 | | [Open finds at a973a480](open-finds.md) |
 | | [A PIN allowed any order, and some orders needed none](pin-for-one-order.md) |

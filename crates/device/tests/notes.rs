@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use kestrel_device::{Message, NoteMessage, NoteStep};
+use kestrel_device::{Message, NoteMessage, NoteStep, NoteTag};
 use kestrel_store::MemoryDisk;
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
@@ -306,6 +306,21 @@ fn show(mesh: &mut Mesh, from: usize, to: usize, message: NoteMessage) {
     mesh[to].link_up(peer, key);
     mesh[to].receive(peer, &Message::Note(message).encode(), now);
     mesh[to].link_down(peer);
+}
+
+#[test]
+fn searches_for_other_payees_keep_out_no_note() {
+    let mut mesh = Mesh::new("LGFl");
+    let note = pay_with_note(&mut mesh);
+    let (peer, key, now) = (kestrel_sync::Peer(1 << 19), mesh.town.keys[PAYER].public(), mesh.uptime(STALL));
+    mesh[STALL].link_up(peer, key);
+    for index in 0..1000_u64 {
+        let tag = NoteTag { note: index.to_le_bytes(), attempt: 0 };
+        let search = NoteStep::Search { payee: mesh.address(GATEWAY), relays_left: 1 };
+        mesh[STALL].receive(peer, &Message::Note(NoteMessage::Relayed(tag, search)).encode(), now);
+    }
+    show_note(&mut mesh, note.clone());
+    assert!(has_arrived(&mut mesh, &note));
 }
 
 #[test]
