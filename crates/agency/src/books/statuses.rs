@@ -65,6 +65,8 @@ struct Succession<'a> {
 struct Judging<'a> {
     facts: &'a Facts,
     successions: &'a [Succession<'a>],
+    /// By the phone that they are closed to, the accounts of other successions that may yet be its household's.
+    guests: BTreeMap<&'a str, Vec<&'a Entry>>,
     statuses: Vec<Status>,
     /// For each, the paid successions that it is, or may be a duplicate of.
     originals: Vec<BTreeSet<usize>>,
@@ -87,6 +89,7 @@ impl Statuses {
         let mut judging = Judging {
             facts,
             successions: &successions,
+            guests: facts.guests(&successions),
             statuses: Vec::new(),
             originals: Vec::new(),
             first_with: BTreeMap::new(),
@@ -148,6 +151,19 @@ impl Facts {
         successions
     }
 
+    /// A host answers for an excluded guest's details. If it has reported a lost phone, it does so until the guest is set apart.
+    fn guests<'a>(&self, successions: &[Succession<'a>]) -> BTreeMap<&'a str, Vec<&'a Entry>> {
+        let mut guests = BTreeMap::<_, Vec<_>>::new();
+        for guest in successions.iter().filter(|it| Kind::of(it.latest()) == Kind::Household) {
+            let Some(host) = guest.host else { continue };
+            let may_be_lost_phone = host.details.lost_phone && !self.are_distinct(&guest.accounts, &[host]);
+            if may_be_lost_phone || self.decision(guest) == Some(false) {
+                guests.entry(host.address.as_str()).or_default().extend(&guest.accounts);
+            }
+        }
+        guests
+    }
+
     /// An account with no record belongs to its first heir that has one.
     fn recorded_heir<'a>(&'a self, account: &'a String) -> Option<&'a String> {
         let line = std::iter::successors(Some(account), |account| self.closings.get(*account)?.as_ref());
@@ -186,11 +202,17 @@ impl Facts {
         None
     }
 
-    /// Whether a person's latest word about any two of their accounts is that they are two households.
+    /// Whether a person has said that any two of their accounts are two households. A later exclusion may have other reasons,
+    /// so it takes that back only if they have one name or one ID number.
     fn are_distinct(&self, one: &[&Entry], other: &[&Entry]) -> bool {
         let is_cleared = |decided: &Entry, twin: &Entry| {
-            let mut decisions = self.decisions.get(&decided.address).into_iter().flatten();
-            decisions.rfind(|it| it.twins.contains(&twin.address)).is_some_and(|it| it.is_paid)
+            let decisions = self.decisions.get(&decided.address).into_iter().flatten();
+            let answers = Vec::from_iter(decisions.filter(|it| it.twins.contains(&twin.address)).map(|it| it.is_paid));
+            if !answers.contains(&true) {
+                return false;
+            }
+            let [has_name, has_id_number, _] = Likeness::of(&decided.details).closeness(&Likeness::of(&twin.details));
+            answers.last() == Some(&true) || !(has_name || has_id_number)
         };
         one.iter().any(|one| other.iter().any(|other| is_cleared(one, other) || is_cleared(other, one)))
     }
@@ -266,7 +288,7 @@ fn is_one_household(
     (old, lineage): (&Entry, &[&Entry]),
     (heir, family): (&Entry, &[&Entry]),
 ) -> bool {
-    if !is_alike(old, heir) || facts.are_distinct(lineage, family) {
+    if !is_alike(old, heir) || are_strangers(old, heir) || facts.are_distinct(lineage, family) {
         return false;
     }
     if facts.originals_of(family).any(|original| has(lineage, original)) {
@@ -281,12 +303,18 @@ fn is_one_household(
     let has_third = |one, other| facts.originals_of(one).any(|original| !has(other, original));
     let (likeness, other) = (Likeness::of(&heir.details), Likeness::of(&old.details));
     match likeness.closeness(&other) {
-        [has_name, ..] if likeness.contradicts(&other) => has_name && was_asked,
+        _ if likeness.contradicts(&other) => was_asked,
         [true, ..] => true,
         [_, has_id_number, _] => {
             was_asked && (has_id_number || !(has_third(lineage, family) || has_third(family, lineage)))
         }
     }
+}
+
+/// Whether they differ both in name and in ID number.
+fn are_strangers(one: &Entry, other: &Entry) -> bool {
+    let (one, other) = (Likeness::of(&one.details), Likeness::of(&other.details));
+    one.contradicts(&other) && !one.has_name_of(&other)
 }
 
 fn has(accounts: &[&Entry], address: &str) -> bool {
@@ -330,7 +358,9 @@ impl Judging<'_> {
     fn judge(&mut self, at: usize, outcome: &mut Statuses) {
         let succession = &self.successions[at];
         let kind = Kind::of(succession.latest());
-        let likenesses = Vec::from_iter(succession.accounts.iter().map(|entry| Likeness::of(&entry.details)));
+        let guests = self.guests.get(succession.latest().address.as_str()).into_iter().flatten();
+        let likenesses =
+            Vec::from_iter(succession.accounts.iter().chain(guests).map(|entry| Likeness::of(&entry.details)));
         let twins = self.twins(kind, &likenesses);
         let verdict = self.verdict(succession, &twins);
         let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
@@ -420,7 +450,10 @@ impl Judging<'_> {
         if self.statuses[at] == Status::Ok {
             originals.insert(at);
             for &(twin, _) in twins {
-                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful) {
+                // A person has let it be paid beside that twin, but may have meant in its place.
+                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful)
+                    && !are_strangers(self.successions[at].latest(), self.successions[twin].latest())
+                {
                     note(at, twin);
                 }
             }
