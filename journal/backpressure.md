@@ -18,6 +18,7 @@ So the brakes that existed now act behind a full road. Under overload also:
 
 `device/tests/light/backpressure.rs` puts 75 to 150 wallets behind one narrow road. With no relay finding a crowd, the power cut costs 9 floods and 991 routes, the join misses 295 s, and the payments cost 37 floods.
 We first gave the join 8 B/s for each wallet, where its leaves alone need 212 s. It took 242 s on one build and just over 300 s on another, with 10 floods. The test has 12 B/s.
+The narrower one is kept as an expected failure. There the reports of the first 90 s alone take 280 s of the road, and 96 of 100 wallets can sign after 300 s.
 
 ## Options
 | | |

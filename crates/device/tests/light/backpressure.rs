@@ -83,6 +83,12 @@ fn a_crowd_with_empty_disks_joins_behind_a_narrow_road() {
 }
 
 #[test]
+#[should_panic(expected = "within 295 s")]
+fn so_does_it_if_its_leaves_alone_take_most_of_the_time() {
+    restart_behind_narrow_road(100, 2 * ROAD_SHARE, Mesh::lose_disk);
+}
+
+#[test]
 fn a_crowd_that_all_pay_at_once_settles_and_its_road_falls_quiet() {
     let (mut mesh, wallets) = crowd(100);
     link_up(&mut mesh, &wallets);
