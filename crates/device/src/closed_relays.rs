@@ -1,7 +1,7 @@
 //! A phone whose account is closed may be the only relay of the phones behind it, so it is still a relay of last resort.
 //!
 //! It is no neighbour. Its link carries routes, standings, and other accounts' queries, reports and circuits. Its
-//! route counts only if that leads to another's gateway or certified node, and no open neighbour has a way round it. If that
+//! route counts only if that leads to the ledger or another's certified node, and no open neighbour has a way round it. If that
 //! route brings no answers, it is ignored for five minutes, and then for twice as long each time.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use kestrel_sync::{Peer, Timer};
 
 use crate::links::Neighbour;
 use crate::revocation::{signer_of, tell_standing};
-use crate::{Device, Message, Offence};
+use crate::{Device, GatewayMessage, Message, Offence};
 
 /// What a device knows of each closed key that has linked to it. That outlasts the link.
 #[derive(Default)]
@@ -35,13 +35,13 @@ struct ClosedKey {
 }
 
 impl<D: Disk> Device<D> {
-    /// Takes a new link of a closed key. It gets one at a time, and none to the ledger itself.
+    /// Takes a new link of a closed key. It gets one at a time, and none to a ledger that may not show its checkpoints yet.
     pub(crate) fn add_closed_link(&mut self, peer: Peer, key: PublicKey) {
         let address = key.address();
         let has_link = self.cx.closed_links.values().any(|link| link.address == address);
         // The thief of a kiosk's key can make any number of these.
         let is_void = self.lattice_if_full().is_some_and(|lattice| lattice.is_beyond_quota(&address));
-        if has_link || is_void || peer.is_circuit() || !self.role.has_owner() {
+        if has_link || is_void || peer.is_circuit() || self.has_tip_to_check() {
             return self.dismissed.add(&mut self.cx, peer, address);
         }
         let known = self.closed_relays.keys.entry(address).or_default();
@@ -64,6 +64,7 @@ impl<D: Disk> Device<D> {
                 return self.receive_for_light_wallets(peer, light, bytes);
             }
             Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
+            Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => self.hear_gateway_message(peer, recorded),
             Message::Restart { .. } => self.hang_up(peer),
             _ => {}
         }
@@ -112,8 +113,7 @@ impl<D: Disk> Device<D> {
 /// Whether the queries on a closed key's route would be answered by a certified node other than that key's.
 fn is_answered_by_another(route: &Route) -> bool {
     match route.destination {
-        Destination::Ledger => route.links() >= 2 && route.gateway().is_some(),
-        Destination::Certified => route.links() >= 1,
+        Destination::Ledger | Destination::Certified => route.links() >= 1,
         Destination::Full => false,
     }
 }

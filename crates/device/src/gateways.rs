@@ -153,7 +153,10 @@ impl<D: Disk> Device<D> {
     /// On the ledger, asks a gateway to record the last checkpoint, for which a message on a circuit through it waits.
     pub(crate) fn ask_to_record(&mut self, peer: Peer) {
         let (number, cx) = (self.lattice().last_checkpoint().0, &mut self.cx);
-        let Some(link) = cx.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.gateway) else { return };
+        let Some(link) = cx.neighbours.get_mut(&peer).or(cx.closed_links.get_mut(&peer)).map(|it| &mut it.gateway)
+        else {
+            return;
+        };
         if link.record_asked_at.is_none_or(|at| cx.clock.expired(Timer::AskGateways, at)) {
             link.record_asked_at = Some(cx.clock.now());
             cx.clock.wake_after(Timer::AskGateways);

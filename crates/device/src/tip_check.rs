@@ -110,7 +110,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// A ledger that signs has heard all its gateways, or has been overruled.
-    fn has_tip_to_check(&self) -> bool {
+    pub(crate) fn has_tip_to_check(&self) -> bool {
         let Some(report) = self.settlement() else { return false };
         report.state != SettlementState::Signing
             && self.lattice().last_checkpoint().0 > 0

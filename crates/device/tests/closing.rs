@@ -193,6 +193,27 @@ fn a_phone_whose_only_relay_is_closed_still_reaches_the_ledger() {
 }
 
 #[test]
+fn the_phones_behind_a_closed_gateway_still_reach_the_ledger() {
+    for kinds in ["LGGll", "LGGFF", "LGGFl", "LGlll", "LGlFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.redials = true;
+        mesh.chain(&[LEDGER, STOLEN, HEIR, STALL]);
+        mesh.wait(10);
+        mesh.town.close(STOLEN, HEIR);
+        mesh.publish_to(LEDGER);
+        mesh.wait(120);
+        assert_eq!(mesh.balance(HEIR), 2 * BALANCE, "{kinds}");
+        for idle_seconds in [0, 1500] {
+            mesh.wait(idle_seconds);
+            let purchase = mesh.pay(HEIR, STALL, 1);
+            mesh.wait(15);
+            assert!(mesh.is_final(STALL, &purchase), "{kinds}: cut off after {idle_seconds} s");
+        }
+        assert_eq!(mesh[LEDGER].peers().len(), 0, "{kinds}: it is a neighbour again");
+    }
+}
+
+#[test]
 fn an_heir_behind_her_old_phone_gets_her_money_and_goes_on_paying_after_a_restart() {
     let mut mesh = Mesh::new("LGlll");
     mesh.redials = true;

@@ -231,7 +231,7 @@ impl<D: Disk> Device<D> {
     /// A ledger that has gone back in time asks only its gateways what it has signed, and the far end is none. So nothing
     /// leaves the ledger on a circuit before the first relay can answer for every checkpoint that it may carry.
     fn seal_recorded(&mut self, leg: Leg) {
-        let recorded = self.cx.neighbours.get(&leg.peer).map_or(0, |relay| relay.gateway.recorded);
+        let recorded = self.cx.other_end_mut(leg.peer).map_or(0, |relay| relay.gateway.recorded);
         while let Some(end) = self.circuits.ends.get_mut(&leg) {
             if let Some((_, stream, bytes)) = end.unrecorded.pop_front_if(|(number, ..)| *number <= recorded) {
                 end.unrecorded_bytes -= bytes.len();
