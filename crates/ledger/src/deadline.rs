@@ -18,6 +18,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_lattice::debts::MOST_LOSERS;
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
 use kestrel_proof::{Flag, Flags};
 
@@ -110,14 +111,15 @@ impl Deadline {
         let is_open = |at: &Ref| lattice.is_winner(*at) && !lattice.is_anchored(*at);
         held_up.extend(known.chain(inherited.keys().copied()).filter(is_open));
         let accounts = BTreeSet::from_iter(held_up.iter().map(|at| lattice.fields(*at).account));
-        held_up.extend(accounts.into_iter().flat_map(|account| unanchored_fork_winners(lattice, account)));
+        held_up.extend(accounts.iter().flat_map(|account| unanchored_fork_winners(lattice, *account)));
         let exposed_before = std::mem::take(&mut self.exposed_for);
+        for account in accounts.into_iter().filter(|account| has_cheats_hour(&flags, *account)) {
+            let address = lattice.address(account);
+            let time = exposed_before.get(&address).map_or(Duration::ZERO, |time| *time + elapsed);
+            self.exposed_for.insert(address, time);
+        }
         for send in held_up {
             let id = lattice.id(send);
-            if has_cheats_hour(&flags, lattice.fields(send).account) {
-                let time = exposed_before.get(&id.account).map_or(Duration::ZERO, |time| *time + elapsed);
-                self.exposed_for.insert(id.account, time);
-            }
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
             let waited = waited.max(inherited.get(&send).copied().unwrap_or_default());
@@ -173,8 +175,10 @@ impl Deadline {
 }
 
 /// A fork alone does not shorten an owner's wait for her money. Arrears, a second receive and a closing do.
+/// Short sends do not: a victim's fall due once she has been repaid, which she cannot know while she is cut off.
 fn has_cheats_hour<S: BlockStore>(flags: &Flags<S>, account: Acct) -> bool {
-    flags.of(account) > Some(Flag::Conflict)
+    let has_unread_losers = flags.lattice().losers_of(account) > MOST_LOSERS;
+    flags.of(account) > Some(Flag::Conflict) && (has_unread_losers || !flags.is_only_short(account))
 }
 
 fn unanchored_fork_winners<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {

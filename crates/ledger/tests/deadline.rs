@@ -409,3 +409,52 @@ fn a_cheat_who_is_exposed_after_his_hour_still_has_the_grace() {
     assert!(is_paid_back_in_time(10));
     assert!(is_paid_back_in_time(200), "it has had no grace");
 }
+
+impl Victim {
+    /// Account 1 spends an honest grant that the ledger gets only after three hours. Says whether that send ends as applied.
+    fn waits_for_honest_money(&mut self, agencys_head: BlockId, head: BlockId) -> bool {
+        self.wait(5);
+        let lattice = &self.process.lattice;
+        assert!(debts::Debts::new(lattice).is_in_arrears(lattice.account(&head.account).unwrap()));
+        let claim = self.add(1, head, Body::Receive { source: self.id(agencys_head, &self.pay(1, 20)) });
+        let purchase = self.add(1, claim, self.pay(4, 20));
+        self.wait(300);
+        self.add(0, agencys_head, self.pay(1, 20));
+        self.wait(5);
+        let lattice = &self.process.lattice;
+        self.is_final(&purchase) && lattice.status(lattice.find(&purchase).unwrap()).verdict == Verdict::Applied
+    }
+
+    /// The payer spends a grant of one cent twice. Returns the grant, the anchored winner, and the loser to this payee.
+    fn spend_twice(&mut self, payer: u64, payee: u64) -> [BlockId; 3] {
+        let grant = self.add(0, self.economy.blocks[ACCOUNTS as usize].0, self.pay(payer, 1));
+        let fork = self.add(payer, self.open(payer), Body::Receive { source: grant });
+        let winner = self.add(payer, fork, self.pay(3, 1));
+        self.wait(5);
+        [grant, winner, self.add(payer, fork, self.pay(payee, 1))]
+    }
+}
+
+#[test]
+fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
+    let mut case = Victim::new();
+    let [grant, winner, loser] = case.spend_twice(Victim::CHEAT, 1);
+    let bounced = case.spend(loser);
+    case.wait(5);
+    let lattice = &case.process.lattice;
+    let debt = debts::Debts::new(lattice).lost(lattice.account(&loser.account).unwrap()).pop().unwrap();
+    let repayment = debt.repayment(lattice, debt.cents.try_into().unwrap(), 0);
+    let grant = case.add(0, grant, case.pay(Victim::CHEAT, 1));
+    let claim = case.add(Victim::CHEAT, winner, Body::Receive { source: grant });
+    case.add(Victim::CHEAT, claim, repayment);
+    assert!(case.waits_for_honest_money(grant, bounced));
+}
+
+/// She has forked on an old disk, and the loser has come to town while she is cut off. A cheat has the same blocks.
+#[test]
+#[should_panic(expected = "an honest send is forced")]
+fn nor_has_an_owner_who_has_not_heard_that_she_has_forked() {
+    let mut case = Victim::new();
+    let [grant, winner, _] = case.spend_twice(1, 5);
+    assert!(case.waits_for_honest_money(grant, winner), "an honest send is forced");
+}

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
+use kestrel_proof::Flags;
 
 use super::light::{ids, wallet};
 use super::{Held, Observed, Oracle};
@@ -62,19 +63,22 @@ impl Oracle {
         };
         let may_owe = |account: Address| blocks.get(&account).is_some_and(|held| held.iter().any(has_rejection));
         let (views, mut accounts) = ([Debts::new(lattice), Debts::settled(lattice)], BTreeSet::new());
+        let flags = Flags::from_blocks(lattice);
         for (&address, held) in &blocks {
             let account = lattice.account(&address).expect("it has blocks");
             let is_in_arrears = views.iter().any(|debts| debts.is_in_arrears(account));
+            let owes_for_losers = is_in_arrears && !flags.is_only_short(account);
             if is_in_arrears {
                 let has_cause = may_owe(address) || self.closed_to(address).any(may_owe);
                 assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
-            } else if address != lattice.network().agency_address() {
+            }
+            if !owes_for_losers && address != lattice.network().agency_address() {
                 let by_agency = blocks.values().flatten().filter(|(id, _)| self.compensates(id, address));
                 let is_unpaid =
                     self.is_any_purchase_unpaid(held.iter().chain(by_agency).map(|(id, verdict)| (*id, *verdict)));
-                assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears");
+                assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears for it");
             }
-            if is_in_arrears || self.has_second_receive(&held.keys().copied().collect()) {
+            if owes_for_losers || self.has_second_receive(&held.keys().copied().collect()) {
                 accounts.insert(address);
             }
         }

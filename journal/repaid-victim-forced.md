@@ -1,0 +1,18 @@
+# Repaying a victim got her honest payment forced
+
+**Found by** an independent test of the core.
+
+**How it showed.** A trader's purchase had bounced on a cheat's money. While her hamlet was cut off, the cheat repaid her in town. She then spent a neighbour's honest 20.00, and a walker brought that send to the ledger without its source.
+After an hour the ledger forced it, so it was finally rejected, and neither she nor the stall had the money.
+
+**Cause.** The repayment ended her excuse, so she was in arrears, and any arrears gave an account the cheat's hour.
+
+**Fix.** Arrears that come only from short sends give none. The hour is there so that a cheat's waiting rival cannot hold up his victim's verdict, and such a cheat owes for a lost send.
+
+**Cost.** If an account that owes only for short sends claims invented money, its send waits until the agency forces it, like that of any account in good standing.
+
+**What remains.** An owner who has forked on an old disk, and is cut off when her loser comes to town, still has the hour. Her blocks are those of a cheat.
+The hour could be kept to forks that are undecided, which would spare her later sends. But the payees of every proven cheat would then wait for the agency, which `a_cheat_who_is_exposed_after_his_hour…` forbids.
+
+**Tests.** `a_victim_who_has_not_heard_that_she_is_repaid…`, and `regressions/forced_victims.py`. `nor_has_an_owner_who_has_not_heard…` is expected to fail.
+The simulation's check now also fails if an account that is only short is forced after the hour.
