@@ -292,6 +292,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The agency kept a forfeit, and recalled compensation](money-that-the-agency-kept.md) |
 | | [Closing a phone cut off those behind it](closed-relay.md) |
 | | [A stall behind a closed relay accepted spent money](closed-relay-to-a-kiosk.md) |
+| | [A restored stall's earlier sales were left out of her advice](earlier-sales.md) |
 | | [Two failures that had not been traced](two-failures-traced.md) |
 | | [A stall that was paid in town could not spend confirmed money at home](paid-in-town.md) |
 | | [A stall denied a sale that its guard showed to be lost](lost-batch.md) |

@@ -335,12 +335,7 @@ impl<D: Disk> Device<D> {
 
     /// The owner's page. Call it straight after [`Device::review_history`] has said that no work is left.
     pub fn page(&self, limit: Limit) -> Page<'_> {
-        Page::new(
-            self.owner().expect("only an owner has a page"),
-            self.role.view(),
-            limit,
-            self.awaits_unknown_income(),
-        )
+        Page::new(self.owner().expect("only an owner has a page"), self.role.view(), limit, self.unknown_sales())
     }
 }
 

@@ -15,6 +15,8 @@ use crate::view::View;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Each look takes so many of the latest payments to the owner, and as many of those that are not settled, in turn.
 const AT_ONCE: usize = 16;
+/// One cause often changes the advice on many. So while it finds changes it goes on, through up to so many such groups.
+const MOST_GROUPS: usize = 64;
 /// It also checks so many of all the payments, in turn, for a change that the history has not followed.
 const CHECKED_AT_ONCE: usize = 256;
 
@@ -84,10 +86,19 @@ impl AdviceChanges {
             self.note(view, number);
         }
 
-        let in_turn = &unsettled[unsettled.partition_point(|number| *number < self.next_turn)..];
-        self.next_turn = in_turn.get(AT_ONCE).copied().unwrap_or(0);
-        for number in latest.iter().chain(in_turn.iter().take(AT_ONCE).filter(|number| !latest.contains(number))) {
-            self.note(view, *number);
+        latest.iter().for_each(|number| self.note(view, *number));
+        unsettled.retain(|number| !latest.contains(number));
+        let have_had_turn = unsettled.partition_point(|number| *number < self.next_turn);
+        unsettled.rotate_left(have_had_turn);
+        for group in unsettled.chunks(AT_ONCE).take(MOST_GROUPS) {
+            let version = self.version;
+            for number in group {
+                self.note(view, *number);
+                self.next_turn = number + 1;
+            }
+            if self.version == version {
+                break;
+            }
         }
     }
 

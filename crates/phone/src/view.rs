@@ -242,10 +242,9 @@ impl From<&Note> for PaymentNote {
 impl<'a> View<'a> {
     /// The history must be up to date.
     pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
-        let page = device.page(Limit { cents: setting.cents, written_off: 0 });
-        let written_off = setting.written_off.iter().map(|id| page.final_loss(id)).fold(0, u64::saturating_add);
-        let limit = Limit { cents: setting.cents, written_off };
-        Self { page: device.page(limit), device, limit }
+        let mut page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        page.write_off(&setting.written_off);
+        Self { limit: page.limit(), page, device }
     }
 
     pub fn history(&self) -> &History {

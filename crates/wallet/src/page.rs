@@ -1,5 +1,7 @@
 //! What an owner's page shows. The web pages and a phone library read this, and need not know the kind of device.
 
+use std::collections::BTreeSet;
+
 use kestrel_lattice::debts::Liability;
 use kestrel_lattice::{Address, BlockId, Day, Verdict};
 use kestrel_proof::Flag;
@@ -26,7 +28,7 @@ pub struct Page<'a> {
     view: Box<dyn View + 'a>,
     limit: Limit,
     /// See [`Facts::lacks_a_sale`].
-    lacks_a_sale: bool,
+    unknown_sales: Vec<BlockId>,
 }
 
 /// The account as a whole.
@@ -92,8 +94,19 @@ pub struct Row {
 
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
-    pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, lacks_a_sale: bool) -> Self {
-        Self { owner, view, limit, lacks_a_sale }
+    pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, unknown_sales: Vec<BlockId>) -> Self {
+        Self { owner, view, limit, unknown_sales }
+    }
+
+    /// Counts these of her [`Page::final_losses`] against her limit no longer.
+    pub fn write_off(&mut self, sends: &BTreeSet<BlockId>) {
+        self.limit.written_off = sends.iter().map(|send| self.final_loss(send)).fold(0, u64::saturating_add);
+        self.unknown_sales.retain(|send| !sends.contains(send));
+    }
+
+    /// Her limit, with what she has written off.
+    pub fn limit(&self) -> Limit {
+        self.limit
     }
 
     /// The order of the payments, and what has changed.
@@ -144,10 +157,11 @@ impl<'a> Page<'a> {
         self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
     }
 
-    /// The payments in which she has lost money for good.
+    /// The payments in which she has lost money for good, and the sales that have gone with a disk.
     pub fn final_losses(&self) -> Vec<BlockId> {
         let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good() > 0);
-        losses.map(|(number, _)| self.view.id_of(*number)).chain(self.owner.noted_losses().copied()).collect()
+        let unlisted = self.owner.noted_losses().chain(&self.unknown_sales).copied();
+        losses.map(|(number, _)| self.view.id_of(*number)).chain(unlisted).collect()
     }
 
     /// What one payment adds to her final losses. That is nothing once her device has forgotten it.
@@ -222,7 +236,7 @@ impl<'a> Page<'a> {
             equivocation: self.view.is_disputed(),
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),
-            lacks_a_sale: self.lacks_a_sale,
+            lacks_a_sale: !self.unknown_sales.is_empty(),
             limit: self.limit.cents,
         };
         (trace, facts.advise(state, trace.funds.origin, trace.check))

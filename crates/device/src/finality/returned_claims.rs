@@ -70,24 +70,21 @@ impl<D: Disk> Device<D> {
         self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
     }
 
-    /// Whether she waits for a send of which only her receive is held, so that not even its amount is known. Or for a lost batch.
-    pub(crate) fn awaits_unknown_income(&self) -> bool {
-        if !self.awaits_income() {
-            return false;
-        }
-        if !self.lost_batch().is_empty() {
-            return true;
-        }
+    /// The sends of which only her receive is held, so that not even their amounts are known, and those of a lost batch.
+    /// They count against her limit whether or not she still waits for her balance.
+    pub(crate) fn unknown_sales(&self) -> Vec<BlockId> {
+        let mut sends = self.lost_batch().to_vec();
         if let Some(wallet) = self.role.wallet() {
-            let mut waiting = wallet.open_entries().filter(|(_, it)| it.judgement.verdict == Verdict::Waiting);
-            return waiting.any(|(_, it)| it.claim.is_some() && it.terms.is_none());
+            let waiting = wallet.open_entries().filter(|(_, it)| it.judgement.verdict == Verdict::Waiting);
+            sends.extend(waiting.filter(|(_, it)| it.claim.is_some() && it.terms.is_none()).map(|(send, _)| send));
+        } else if let Some(owner) = self.lattice().account(&self.cx.identity.address()) {
+            let lattice = self.lattice();
+            let blocks = lattice.unsettled_receives(owner).chain(lattice.unanchored(owner).iter().copied());
+            let waiting = blocks.filter(|at| lattice.status(*at).verdict == Verdict::Waiting);
+            let sources = waiting.filter_map(|at| lattice.block(at).source_id());
+            sends.extend(sources.filter(|send| lattice.find(send).is_none()));
         }
-        let lattice = self.lattice();
-        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return false };
-        lattice.unsettled_receives(owner).chain(lattice.unanchored(owner).iter().copied()).any(|at| {
-            lattice.status(at).verdict == Verdict::Waiting
-                && lattice.block(at).source_id().is_some_and(|send| lattice.find(&send).is_none())
-        })
+        sends
     }
 
     /// Whether an old disk is within the time that it gets to fetch its proofs again.

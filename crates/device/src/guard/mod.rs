@@ -64,6 +64,7 @@ impl<D: Disk> Device<D> {
         let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
         let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
         let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
+        let mut has_lost_batch = lost_batch.iter().any(|send| owner.own_claims().rank(send).is_none());
         // The last run may have stopped between writing the wallet log and the guard.
         if let Some(logged) = logged
             && self.is_logged_after(logged, record.block)?
@@ -87,10 +88,11 @@ impl<D: Disk> Device<D> {
         }
         if let Some(hash) = record.batched {
             let is_it = |entry: &LogEntry| matches!(entry, LogEntry::Batched(send) if send.hash == hash);
-            if !self.read_wallet_log()?.iter().any(is_it) {
-                self.lost_sales = LostSales::Batch;
-                self.await_income();
-            }
+            has_lost_batch |= !self.read_wallet_log()?.iter().any(is_it);
+        }
+        if has_lost_batch {
+            self.lost_sales = LostSales::Batch;
+            self.await_income();
         }
         Ok(())
     }

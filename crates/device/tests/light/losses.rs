@@ -11,7 +11,7 @@ use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
 
-use crate::rig::{BALANCE, LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const CHEAT: usize = 2;
@@ -70,7 +70,7 @@ fn losses_come_back_to_an_empty_or_an_old_disk() {
 fn claim_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Mesh {
     let mut mesh = Mesh::new(kinds);
     mesh.town.pay(STRANGER, CHEAT, spent_before);
-    let send = mesh.town.send(STRANGER, STALL, cents);
+    let send = mesh.town.sign(STRANGER, Body::send(mesh.address(STALL), cents.try_into().unwrap(), MINUTE));
     mesh.town.anchor();
     mesh.publish_to(LEDGER);
     mesh.chain(&[LEDGER, GATEWAY, STALL]);

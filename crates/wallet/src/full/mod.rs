@@ -265,6 +265,12 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.lattice.find(send).is_some_and(|at| !self.lattice.status(at).is_final && self.debts.needs_finality(at))
     }
 
+    fn has_any_receive(&self, send: &BlockId) -> bool {
+        let lattice = self.lattice;
+        lattice.find(send).is_some_and(|at| lattice.claim(at).is_some())
+            || lattice.others(self.account.account).any(|at| lattice.block(at).source_id() == Some(*send))
+    }
+
     /// That is all that its payer had claimed before it, as if no payment from or to her had any other effect.
     fn most_ever_moved(&self, send: &BlockId) -> Option<u64> {
         let (lattice, at) = (self.lattice, self.lattice.find(send)?);

@@ -107,8 +107,9 @@ pub(crate) fn observe(
             }
         }
         // A cheat can backdate any number of provisional losers.
-        None if is_rejected && is_final && moved == 0 && owner.may_have_forgotten(view, &payment) => {
-            observation.relied_on = owing.owed.saturating_add(owing.repaid)
+        None if is_rejected && is_final && owner.may_have_forgotten(view, &payment) => {
+            observation.is_due = moved > 0 && owner.is_due(&view.id_of(number));
+            observation.relied_on = owing.owed.saturating_add(owing.repaid).saturating_add(moved);
         }
         None if is_batched => observation.relied_on = entry.cents,
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {

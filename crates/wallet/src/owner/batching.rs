@@ -111,6 +111,9 @@ impl Owner {
         if payment.claimed_at.is_some() {
             return self.may_be_served_elsewhere(view, send) || self.claims.doubts.is_maybe_claimed(send);
         }
+        if self.may_be_served_elsewhere(view, send) && view.has_any_receive(send) {
+            return true;
+        }
         let Some(day) = day_of(view, &payment) else { return false };
         !batching.accepted.contains(send) && !batching.offered.as_ref().is_some_and(|days| days.contains(&day))
     }

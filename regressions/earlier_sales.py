@@ -1,0 +1,198 @@
+#!/usr/bin/env python3
+"""What a stall is told of her earlier sales after a restore, a change of role or a lower limit."""
+
+import time
+from pathlib import Path
+
+from rigs.cases import case, main
+from rigs.sales import show_request, till, tills_advice
+from rigs.waiting import need, poll
+from rigs.world import GRANT, Mesh, Phone, has, pay_often, running, settled, told
+
+
+def buy(payer: Phone, stall: Phone, key: str, cents: int) -> str:
+    need(lambda: "paid" in till(stall, key, cents), "open request")
+    return payer.pay(stall, cents, key, request=show_request(stall, payer, key, cents))
+
+
+def sell_and_restore(mesh: Mesh, name: str, is_batched: bool) -> str:
+    """The cut-off stall sells for 90.00, and restarts with its guard beside `h`, who knows nothing of that sale."""
+    payer, stall, other = mesh[f"p {name} h"]
+    stall.keeps_guard = True
+    stall.back_up()
+    stall.ready()
+    mesh.cut(f"{name}-G")
+    mesh.pass_hours(26 if is_batched else 2)
+    if is_batched:
+        need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
+    payer.pay(other, 1)  # the first send after a start has the exact minute
+    mesh.cut(f"h-p h-{name}")
+    sale = buy(payer, stall, "rice", 9000)
+    need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
+    need(lambda: stall.money().get("shown") == GRANT + 9000, "balance")
+    mesh.cut(f"p-{name}")
+    stall.restart("old")
+    mesh.heal(f"h-{name}")
+    stall.ready()
+    return sale
+
+
+@case
+def asking_for_her_balance_frees_the_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The guard has given back her receive of 90.00, and its send is away. Her limit is 100.00. With the trigger she
+    ends the wait for her balance. Saving her limit again writes that sale off."""
+    with running(binary, "p-s h-s h-p s-G") as mesh:
+        stall, other = mesh["s h"]
+        sell_and_restore(mesh, "s", is_batched=False)
+        need(lambda: (stall.call("wallet") or {}).get("can_overrule"), "offer to overrule")
+        if trigger:
+            assert stall.ask("wallet/overrule", {"confirm": True, "wait": "income"})[0] == 200
+        entry = stall.advice(buy(other, stall, "oil", 9000))
+        assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
+        need(lambda: stall.entry(entry["id"])["advice"] == "accept", "acceptance after the write-off")
+        return entry["advice"] != "accept", f"a second 90.00 gets {told(entry)}"
+
+
+@case
+def second_restore_forgets_the_guarded_batch(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """She has lost a batched sale of 90.00, and her guard names it. With the trigger the backup is put back once more."""
+    with running(binary, "p-fs h-fs h-p fs-G") as mesh:
+        stall, other = mesh["fs h"]
+        sell_and_restore(mesh, "fs", is_batched=True)
+        stall.restart("old" if trigger else None)
+        stall.ready()
+        shown = poll(stall.money, bool, 5).get("shown")
+        entry = stall.advice(buy(other, stall, "oil", 9000))
+        is_right = shown != GRANT and entry["advice"] != "accept"
+        return is_right, f"she is shown {shown}, and a second 90.00 gets {told(entry)}"
+
+
+def sell_twice(binary: Path, name: str, forks: bool) -> tuple[bool, str]:
+    """A cut-off stall serves a sale, and is restored with no guard. With `forks` she pays in town before her receive
+    comes back. Once she holds that receive, the customer repeats his old order, naming her new request."""
+    with running(binary, f"fp-{name} {name}-G fp-G") as mesh:
+        customer, stall, gateway = mesh[f"fp {name} G"]
+        stall.back_up()
+        stall.ready()
+        mesh.cut(f"{name}-G fp-G")
+        mesh.pass_hours(1)
+        sale = customer.pay(stall, 5000, "rice")
+        assert stall.advice(sale)["advice"] == "accept"
+        change = stall.pay(customer, 7)
+        mesh.cut(f"fp-{name}")
+        stall.restart("old")
+        mesh.heal(f"{name}-G")
+        stall.ready()
+        if forks:
+            stall.see_final(stall.pay(gateway, 300))
+        need(lambda: "paid" in till(stall, "oil", 5000), "open request")
+        mesh.heal()
+        stall.see_final(change)
+        stall.see_final(sale)
+        stall.ready()
+        time.sleep(10)
+        code = stall.call("request?key=oil&amount=5000")["text"]
+        request = customer.call("request/read", {"text": code})["request"]
+        assert customer.pay(stall, 5000, "rice", request=request) == sale
+        at_till = poll(lambda: till(stall, "oil", 5000).get("advice"), lambda it: it == "accept", 15)
+        entry = stall.entry(sale)
+        return "accept" not in (at_till, entry["advice"]), f"the till says {at_till}, and the history {told(entry)}"
+
+
+@case
+def served_sale_is_new_again_once_its_receive_has_lost(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return sell_twice(binary, "fs", forks=trigger)
+
+
+@case
+def served_sale_is_new_again_on_a_light_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return sell_twice(binary, "s", forks=trigger)
+
+
+def lose_a_sale(binary: Path, name: str, mule_has: int) -> tuple[bool, str]:
+    """A cut-off stall sells to an honest customer for 90.00, nearly all of which a cheat has also spent in town. Her
+    folder goes back, with the guard kept, and she catches up. Her limit is 100.00."""
+    links = f"p-m m-{name} p-G m-G {name}-G p'-G h-m h-{name}"
+    with running(binary, links, grants={"m": mule_has + 1}) as mesh:
+        cheat, copy, customer, stall, honest, gateway = mesh[f"p p' m {name} h G"]
+        stall.keeps_guard = True
+        stall.back_up()
+        stall.ready()
+        mesh.cut(f"p-G m-G {name}-G")
+        mesh.pass_hours(26)
+        need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
+        customer.pay(honest, 1)  # the first send after a start has the exact minute
+        cheat.pay(customer, 9000 - mule_has)
+        has(customer, 9000)
+        sale = buy(customer, stall, "rice", 9000)
+        need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
+        copy.see_final(copy.pay(gateway, GRANT))
+        copy.kill()
+        stall.kill()
+        mesh.heal()
+        gateway.see_final(sale)
+        stall.restart("old")
+        stall.ready()
+        stall.see_final(sale)
+        lost = poll(stall.money, lambda money: money.get("lost"), 30)["lost"]
+        mesh.cut("G-L")
+        mesh.pass_hours(0.1)
+        later = stall.advice(honest.pay(stall, 9000))
+        seen = f"she is owed {stall.entry(sale)['owed']}, `lost` is {lost}, and another 90.00 gets {told(later)}"
+        return later["advice"] == "risky", seen
+
+
+@case
+def one_recovered_cent_hides_a_lost_batched_sale(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger the customer had one cent of her own."""
+    return lose_a_sale(binary, "s", mule_has=int(trigger))
+
+
+@case
+def one_cent_hides_it_on_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return lose_a_sale(binary, "fs", mule_has=int(trigger))
+
+
+@case
+def change_to_a_light_wallet_makes_a_half_paid_sale_risky(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A full stall has counted half of a sale. She restarts on her own folder, with the trigger with `--light`."""
+    with running(binary, "p-G fs-G p-fs") as mesh:
+        payer, stall = mesh["p fs"]
+        name = show_request(stall, payer, "rice", 500)
+        half = payer.pay(stall, 200, request=name)
+        need(lambda: till(stall, "rice", 500).get("paid"), "part")
+        settled(payer, stall)
+        stall.stop()
+        stall.flags += ["--light"] if trigger else []
+        stall.start()
+        stall.ready()
+        stall.see_final(payer.pay(stall, 300, request=name))
+        advice = tills_advice(stall, "rice", 500, 30)
+        return advice == "accept", f"all is final; the till says {advice}, and the first half {told(stall.entry(half))}"
+
+
+@case
+def changes_leave_a_withdrawn_acceptance_standing(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall holds 1,000 provisional payments, or 16 in the control. She lowers her limit to nothing."""
+    with running(binary, "fp-G fs-G fp-fs") as mesh:
+        payer, stall = mesh["fp fs"]
+        mesh.cut("fp-G fs-G")
+        mesh.pass_hours(0.2)
+        payments = pay_often(payer, stall, 1000 if trigger else 16)
+        need(lambda: stall.entry(payments[-1]).get("advice") == "accept", "acceptance")
+        cursor, untold = "", set(payments)
+        for seconds, is_lowered in (40, False), (10, True):
+            if is_lowered:
+                assert stall.ask("wallet/limit", {"limit": 0}, method="PUT")[0] == 200
+                assert stall.entry(payments[0])["advice"] == "risky"
+            deadline = time.monotonic() + seconds
+            while time.monotonic() < deadline:
+                news = stall.ask(f"changes?since={cursor}&seconds=1")[1]
+                cursor = news["cursor"]
+                if is_lowered:
+                    untold -= set(payments) if news["reset"] else {it["payment"]["id"] for it in news["changed"]}
+        return not untold, f"10 s after all {len(payments)} became risky, the changes have not told of {len(untold)}"
+
+
+if __name__ == "__main__":
+    main()
