@@ -154,27 +154,6 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
         .for_each(replay);
 }
 
-/// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
-const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
-    "has not caught up",
-    "has not claimed",
-    "), and the ledger says (",
-    "as lost (provisional, moving 0), and it is lost (final, moving 0)",
-];
-
-/// B26: in a line of 25 or 29 with a lying relay, a light wallet is still behind after 300 s.
-#[test]
-fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(5449078041564, &LIGHT_WALLET_IS_BEHIND);
-    replay_open(1200000040, &LIGHT_WALLET_IS_BEHIND);
-}
-
-/// B26: in a slow line of 27 with no liar, a wallet is still fetching leaves after 300 s.
-#[test]
-fn a_long_slow_line_settles_in_five_minutes() {
-    replay_open(91005322, &LIGHT_WALLET_IS_BEHIND);
-}
-
 /// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.
 #[test]
 fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
@@ -198,12 +177,6 @@ fn a_wallet_signs_again_after_a_flipped_bit() {
 #[test]
 fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
     replay(1500010162);
-}
-
-/// B30: a link loses only the message with a new ledger key, which no real link can. That key's checkpoints then look forged.
-#[test]
-fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
-    replay_open(90005905, &["hung up on an honest peer"]);
 }
 
 /// Directed: `she_answers_other_look_ups_while…` in `device/tests/light/returned_claims.rs`.

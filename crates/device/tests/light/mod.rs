@@ -54,6 +54,7 @@ mod returning_uplink;
 mod roles;
 mod routes;
 mod shortcuts;
+mod slow_answers;
 mod stand_in_attacks;
 mod standings;
 mod stopping_trade;
