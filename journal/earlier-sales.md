@@ -43,8 +43,10 @@ Independent tests of the core and of the clients found these on real processes. 
 
 **Cause.** A new light store takes each receive that it has not seen her sign for another disk's.
 
-**Fix.** Her wallet log outweighs that for a final payment. We first deleted the store's own test, and `an_old_payment_that_is_shown_again_with_its_receive…` failed: a history that has overflowed can list her own old sale as a new one.
-So it stays `maybe-claimed` there. The case is `change_to_a_light_wallet_makes…`.
+**Fix.** The till accepts a final payment that it has counted for this request, and that her own wallet log has claimed. The case is `change_to_a_light_wallet_makes…`.
+
+**What remains.** The history still says `maybe-claimed`, and so does the till until the payment is final. We tried to go by her wallet log there too.
+The simulation and `an_old_payment_that_is_shown_again_with_its_receive…` both failed, rightly: an old sale that is listed afresh would pass for a new one.
 
 ## `/v1/changes` was slow to withdraw an acceptance
 **Seen.** Ten seconds after 1,000 provisional payments had become Risky, it had told of 176.

@@ -55,7 +55,7 @@ def asking_for_her_balance_frees_the_limit(binary: Path, trigger: bool) -> tuple
 
 @case
 def second_restore_forgets_the_guarded_batch(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """She has lost a batched sale of 90.00, and her guard names it. With the trigger the backup is put back once more."""
+    """She has lost a batched sale of 90.00, and her guard names it. With the trigger the backup is put back again."""
     with running(binary, "p-fs h-fs h-p fs-G") as mesh:
         stall, other = mesh["fs h"]
         sell_and_restore(mesh, "fs", is_batched=True)

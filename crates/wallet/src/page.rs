@@ -221,6 +221,14 @@ impl<'a> Page<'a> {
         }
     }
 
+    /// Whether a payment is final and applied, and no other disk than this one has claimed it.
+    pub fn is_settled_on_this_disk(&self, send: &BlockId) -> bool {
+        let Some(state) = self.number_of(send).map(|number| self.state(number)) else { return false };
+        let is_own =
+            self.owner.own_claims().rank(send).is_some() && !self.owner.may_have_accepted_before(&*self.view, send);
+        state.stage() == Stage::Final && is_own && !self.view.is_disputed()
+    }
+
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.owner.trace(&*self.view, send);
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;

@@ -6,6 +6,7 @@
 use kestrel_device::{Device, Income, Novelty};
 use kestrel_lattice::{Amount, BlockId};
 use kestrel_store::Folder;
+use kestrel_wallet::Check;
 use kestrel_wallet::history::{Advice, Stage};
 use kestrel_wallet::note::RequestName;
 use serde::Serialize;
@@ -69,7 +70,8 @@ impl Phone {
                 return Err(if view.has_compared() { Error::LeftHistory } else { Error::NotCaughtUp });
             }
             numbers.sort_unstable();
-            let payments = numbers.into_iter().map(|number| view.payment(number)).collect::<Result<Vec<_>, _>>()?;
+            let payments =
+                numbers.into_iter().map(|number| counted_payment(&view, number)).collect::<Result<Vec<_>, _>>()?;
             let paid = payments.iter().fold(0, |paid, payment| till.add(paid, payment.amount, recovered(payment)));
             let arrivals = uncounted.iter().filter_map(|income| Arrival::of(&view, income)).collect();
             Ok(OpenRequest { was_open, advice: till.advise(&payments, paid), payments, paid, arrivals })
@@ -167,6 +169,15 @@ impl Till {
         let is_other_amount = self.asked.is_some_and(|asked| asked != paid);
         Some(if is_other_amount && worst == Advice::Accept { Advice::Risky } else { worst })
     }
+}
+
+/// After a change of role the history lists her old payments afresh, as `maybe-claimed`. One that is counted was new for this sale.
+fn counted_payment(view: &View<'_>, number: u32) -> Result<HistoryEntry, Error> {
+    let mut payment = view.payment(number)?;
+    if payment.check == Some(Check::MaybeClaimed) && view.page.is_settled_on_this_disk(&payment.id) {
+        (payment.check, payment.advice) = (Some(Check::Passed), Some(Advice::Accept));
+    }
+    Ok(payment)
 }
 
 fn recovered(payment: &HistoryEntry) -> Option<u64> {
