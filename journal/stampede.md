@@ -43,7 +43,7 @@ Run 5 did not get over that. Its ledger had about half a core, and signed a chec
 We infer a loop: sessions keep the ledger slow, and a slow ledger makes more blocks overdue. Its reconciliations then outlast 30 s, so the limit of twelve does not hold either.
 
 **The first half of that loop has since been cut.** On an uplink a late block now calls for a session only once eight checkpoints have passed it over, or after two minutes.
-In `a_ledger_that_has_every_block_but_signs_late…` eight busy gateways start no session, though the ledger signs only once a minute. Run 5 has not been repeated, so whether it would now recover is not known.
+In `a_ledger_that_has_every_block_but_signs_late…` the ledger signs only once a minute. Eight busy gateways started 40 sessions in three minutes, and now start none. Run 5 has not been repeated, so whether it would now recover is not known.
 
 ## Costs
 - If the gossip drops a busy gateway's block while the ledger signs next to nothing, a session brings it after 120 s, and not 20.
