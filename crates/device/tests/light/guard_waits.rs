@@ -7,7 +7,7 @@ use kestrel_wallet::Readiness;
 
 use super::catching_up::new_node;
 use super::ledger_key::replace_ledger_with_repeats;
-use crate::rig::{BALANCE, LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const OWNER: usize = 2;
@@ -276,6 +276,8 @@ fn finality_under_a_root_that_the_backup_already_held_is_guarded() {
         mesh.within(30, |mesh| mesh.is_final(kiosk, &send));
         mesh.wait(30);
         mesh.cut_off(kiosk);
+        // A stand-in takes a root only for its later clock.
+        mesh[LEDGER].set_minute(MINUTE + 60);
         mesh.join(GATEWAY, walker);
         let later = mesh.pay(walker, GATEWAY, 1);
         mesh.within(30, |mesh| mesh.is_final(walker, &later));
