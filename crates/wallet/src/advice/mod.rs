@@ -80,14 +80,14 @@ impl Facts {
         if matches!(check, Check::Pending | Check::Delayed) || self.may_have_claimed {
             return Advice::Wait;
         }
-        if check == Check::Outdated || check == Check::Unanswered {
+        if check == Check::Unanswered {
             return Advice::Risky;
         }
         // With the ledger so near, what the trace lacks is most likely on its way.
         if self.expects_finality {
             return Advice::Wait;
         }
-        if origin == Origin::Untraced || self.lacks_a_sale {
+        if check == Check::Outdated || origin == Origin::Untraced || self.lacks_a_sale {
             return Advice::Risky;
         }
         if self.is_counted && self.has_met_peer { Advice::Accept } else { Advice::Wait }

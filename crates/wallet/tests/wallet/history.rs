@@ -200,6 +200,17 @@ fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again
 }
 
 #[test]
+fn a_payment_that_a_newer_leaf_has_passed_waits_for_finality_before_it_is_risky() {
+    let mut town = Town::new(&[0]);
+    let mut stall = wallet(&town, 1);
+    town.send(0, 1, 60);
+    let state = look(&town, &mut stall, true).state;
+    let advise =
+        |expects_finality| Facts { expects_finality, ..CONTEXT }.advise(&state, Origin::Clean, Check::Outdated);
+    assert_eq!([true, false].map(advise), [Advice::Wait, Advice::Risky]);
+}
+
+#[test]
 fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_final() {
     let mut town = Town::new(&[0]);
     let mut stall = wallet(&town, 1);
