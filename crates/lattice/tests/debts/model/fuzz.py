@@ -64,6 +64,7 @@ class World:
         self.restores, self.discharges, self.order_of, self.tagged = restores, {}, {}, set()
         self.tags_kept = self.rng.choice((0, 0.7, 1, 1))  # the share of order tags that a witness can give back
         self.waits_for_tags = self.tags_kept == 1 and seed % 2 == 0  # she answers no question
+        self.asked = set()  # the payer, payee and amount of each question that has been answered
         self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
         self.forces = self.hostile and self.rng.random() < 0.3
         self.addresses = {who: [who] for who in "ABCDE"}
@@ -250,6 +251,7 @@ class World:
             return None
         # She knows how many purchases she made, and not which send was for which.
         self.seen["questions"] += 1
+        self.asked.add((phone.account[0], *view.price(loser)))
         lost = [b.id for b in view.lost_sends(phone.account) if view.price(b) == view.price(loser)]
         purchases = {self.order_of[id] for id in [*lost, *(it.send for it in alike)]}
         return len(purchases) <= len(alike) and order
@@ -664,9 +666,11 @@ class World:
         return paid
 
     def sale(self, key):
-        """By tags alone, each order is judged by itself. A person cannot say which of two like payments was which."""
+        """Each order is judged by itself, until its payer has answered a question about that price. A person cannot
+        say which of two like payments was which, and nor can the agency for a closed account."""
         account, to, amount = self.orders[key]
-        return account[0], to, amount, key if self.waits_for_tags and not self.hostile else None
+        price = account[0], to, amount
+        return *price, None if price in self.asked or account in self.gone else key
 
     def ordered(self):
         ordered = Counter()
@@ -733,6 +737,7 @@ class World:
         unpaid = self.ordered() - self.paid(view)
         seen["cents ordered"] += self.ordered().total()
         seen["cents unpaid"] += unpaid.total()
+        seen["orders judged by price"] += sum(self.sale(key)[-1] is None for key in range(len(self.orders)))
         seen["sales to cheats"] += len(self.sales)
         wronged = 0
         for who, known in self.addresses.items():
@@ -779,16 +784,34 @@ class World:
     def check_made_whole(self):
         """With no tap, everybody is paid once the agency has closed all cheats and absentees, and paid what
         is due from them."""
-        if self.stolen or any(self.view(0).losers[old] for who in self.gone for old in self.addresses[who[0]]):
-            return  # disowned sends and an absent owner's look-alikes need a person
+        has_absent_forks = any(self.view(0).losers[old] for who in self.gone for old in self.addresses[who[0]])
         seen, self.seen, self.cap = self.seen, Counter(), 10**6
         self.closings = {who: (AGENCY, 0) for who in [*self.cheats, *sorted(self.gone)] if who not in self.view(0).heir}
         for known in self.addresses.values():
             self.sign(self.agency, "send", known[-1], 1000)
         self.finish()
+        needs_approval = bool(self.ordered() - self.paid(self.view(0)))
+        if needs_approval:
+            self.approve_look_alikes()
         self.seen = seen
+        self.check_never_twice(0)
+        if (self.stolen or has_absent_forks) and self.ordered() - self.paid(self.view(0)):
+            seen["worlds left to a person"] += 1  # for disowned sends, and an absent owner's look-alikes
+            return
+        seen["worlds that needed an approval"] += needs_approval
         assert self.paid(self.view(0)) == self.ordered(), "compensation did not reach the last bearer exactly once"
         seen["worlds made whole"] += 1
+
+    def approve_look_alikes(self):
+        """A closed cheat's loser that looks retried is repaid only by `kestrel compensate --approve`."""
+        view = self.view(0)
+        for cheat in self.cheats:
+            sends = [b for b in view.chain[cheat] + view.losers[cheat] if b.kind == "send"]
+            for loser, cents in view.lost_debts(cheat):
+                alike = [b for b in sends if view.price(b) == view.price(loser)]
+                if any(b.id not in view.branch(loser) and loser.id not in view.branch(b) for b in alike):
+                    self.repay(self.agency, loser, cents)
+        self.finish()
 
     def check_any_order(self):
         """A stranger gets all blocks and checkpoints in a random order."""
