@@ -148,7 +148,8 @@ pub(super) fn stream_file(file: impl Read + Send + 'static) -> Body {
 
 /// Replace the books with a backup
 ///
-/// The earlier books stay in the data folder, under another name.
+/// The earlier books stay in the data folder, under another name. With staff and sound books, the backup must have more than
+/// those, and undo no approval.
 #[utoipa::path(post, path = "/v1/books/restore", operation_id = "restore_books",
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses(
