@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Address, BlockStore, Lattice, Network, PublicKey};
 
+use crate::notary::net::Reassembly;
 use crate::{DatabaseError, Member, Notary, NotaryStore, Request, Roster, Settings, Settlement};
 
 /// A notary's disk, in memory.
@@ -38,6 +39,12 @@ pub fn first_roster(fixture: &Fixture) -> Roster {
 /// A ledger that has just started.
 pub fn settlement(fixture: &Fixture, settings: Settings, now: Duration) -> Settlement {
     Settlement::new(&fixture.network, fixture.ledger.clone(), first_roster(fixture).into(), settings, now)
+}
+
+/// The messages in the pieces that one link brings, up to the first that is garbled.
+pub fn reassemble<T: serde::de::DeserializeOwned>(pieces: &[&[u8]]) -> Vec<T> {
+    let mut reassembly = Reassembly::default();
+    pieces.iter().map_while(|piece| reassembly.add(piece).ok()).flatten().collect()
 }
 
 impl Notaries {
@@ -81,21 +88,26 @@ impl Notaries {
                 proposer.link_up(&Member { address: notary.address, host: notary.host });
             }
         }
-        while let requests = proposer.poll(now)
-            && !requests.is_empty()
-        {
-            for (member, request) in requests {
-                let number = member.address.0[0];
-                if !self.in_reach.contains(&number) {
-                    continue;
-                }
-                let empty = || Notary::open(&self.network, MemoryDisk::default()).expect("an empty disk opens");
-                match self.started.entry(number).or_insert_with(empty).handle(&self.ledger, request) {
-                    Ok(answer) => proposer.hear(&member, answer, now),
-                    Err(_) => proposer.link_down(&member),
-                }
+        while self.answer_once(settlement, now) {}
+    }
+
+    /// Answers the requests that are due, and none that those answers cause. Returns whether there was any.
+    pub fn answer_once(&mut self, settlement: &mut Settlement, now: Duration) -> bool {
+        let proposer = settlement.notaries();
+        let requests = proposer.poll(now);
+        let has_asked = !requests.is_empty();
+        for (member, request) in requests {
+            let number = member.address.0[0];
+            if !self.in_reach.contains(&number) {
+                continue;
+            }
+            let empty = || Notary::open(&self.network, MemoryDisk::default()).expect("an empty disk opens");
+            match self.started.entry(number).or_insert_with(empty).handle(&self.ledger, request) {
+                Ok(answer) => proposer.hear(&member, answer, now),
+                Err(_) => proposer.link_down(&member),
             }
         }
+        has_asked
     }
 }
 

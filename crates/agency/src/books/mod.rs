@@ -51,6 +51,7 @@ pub use self::kiosks::Kiosk;
 pub use self::proposals::{Call, LogLine, Proposal};
 pub use self::records::Imported;
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
+pub use self::sealing::seal;
 pub use self::staff::{Member, Role, StaffChange, hash_password};
 
 /// The books' file in a data folder.

@@ -1,9 +1,9 @@
 //! What a disk gives back.
 
-use kestrel_device::{ORDER_TAGS_FILE, STANDINGS_FILE, VOUCHERS_FILE};
+use kestrel_device::{ORDER_TAGS_FILE, STANDINGS_FILE, VOUCHERS_FILE, guard_file};
 use kestrel_lattice::Ref;
 use kestrel_node::files::{self, KeyFile};
-use kestrel_store::{MemoryDisk, RecordLog, WalletLog};
+use kestrel_store::{Disk, File, MemoryDisk, RecordLog, WalletLog};
 use kestrel_wallet::LogEntry;
 use serde::ser::{Serialize, SerializeTuple, Serializer};
 
@@ -74,6 +74,41 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
     let small_files = (0..7).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
     let entries = super::RECORDS.iter().filter(|bytes| postcard::from_bytes::<LogEntry>(bytes).is_ok());
     small_files.chain(entries.map(|entry| [&[u8::MAX], &entry[..]].concat())).collect()
+}
+
+/// Where a guard's file has the record that its checksum covers.
+const GUARD_RECORD: std::ops::Range<usize> = 32..512;
+
+/// A full node and a light wallet start with any bytes as their guard, as they are and under a sound checksum.
+pub fn guard(bytes: &[u8]) {
+    let mut checksummed = bytes.to_vec();
+    checksummed.resize(bytes.len().max(GUARD_RECORD.end), 0);
+    let checksum = WORLD.fixture.network.subject(&checksummed[GUARD_RECORD]);
+    checksummed[..GUARD_RECORD.start].copy_from_slice(&checksum.0);
+    for device in
+        [WORLD.open_device(VICTIM, USED.with(MemoryDisk::copy)), WORLD.open_light(VICTIM, MemoryDisk::default())]
+    {
+        let (mut device, mut disk) = (device.unwrap(), MemoryDisk::default());
+        disk.open(&guard_file(&WORLD.people[VICTIM].address())).unwrap().append(&checksummed).unwrap();
+        device.open_guard(disk, &[bytes.to_vec()]).unwrap();
+        for seconds in [0, 200] {
+            device.flush(std::time::Duration::from_secs(seconds)).unwrap();
+            device.overrule_wait().unwrap();
+        }
+    }
+}
+
+pub fn guard_seeds() -> Vec<Vec<u8>> {
+    let (mut pair, mut disk) = (Pair::new(MemoryDisk::default(), WITNESS), MemoryDisk::default());
+    pair.devices[0].open_guard(disk.clone(), &[]).unwrap();
+    // The victim pays once, and then claims twice.
+    let after_payment = |(payer, request)| {
+        pair.run(10);
+        pair.pay(payer, request);
+        pair.run(10);
+        disk.open(&guard_file(&WORLD.people[VICTIM].address())).unwrap().bytes().to_vec()
+    };
+    [(0, 0), (1, 0x80), (1, 0x81)].map(after_payment).into()
 }
 
 /// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's database.

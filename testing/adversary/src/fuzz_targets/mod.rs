@@ -1,5 +1,6 @@
 //! Every reader of a peer's, a disk's or a client's bytes. A target panics if it finds a fault.
 
+mod books;
 mod circuit;
 mod code;
 mod disk;
@@ -28,7 +29,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 30] = [
+pub const TARGETS: [Target; 35] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -59,6 +60,11 @@ pub const TARGETS: [Target; 30] = [
     Target { name: "text", run: text::text, seeds: text::seeds },
     Target { name: "office-file", run: office::file, seeds: office::file_seeds },
     Target { name: "range", run: office::range, seeds: office::range_seeds },
+    Target { name: "household", run: books::household, seeds: books::household_seeds },
+    Target { name: "books-backup", run: books::backup, seeds: scripts },
+    Target { name: "console", run: http::console, seeds: http::console_seeds },
+    Target { name: "guard", run: disk::guard, seeds: disk::guard_seeds },
+    Target { name: "notary-pieces", run: notaries::pieces, seeds: notaries::piece_seeds },
 ];
 
 impl Target {

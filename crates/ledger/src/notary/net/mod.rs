@@ -33,14 +33,14 @@ async fn send(links: &Links, link: LinkId, message: &impl Serialize) {
 
 /// The pieces of the message that is arriving on one link.
 #[derive(Default)]
-struct Reassembly(Vec<u8>);
+pub(crate) struct Reassembly(Vec<u8>);
 
 /// The peer has sent bytes that are no message.
-struct Garbled;
+pub(crate) struct Garbled;
 
 impl Reassembly {
     /// Adds a piece, and returns the message if that was its last.
-    fn add<T: DeserializeOwned>(&mut self, piece: &[u8]) -> Result<Option<T>, Garbled> {
+    pub(crate) fn add<T: DeserializeOwned>(&mut self, piece: &[u8]) -> Result<Option<T>, Garbled> {
         let (marker, bytes) = piece.split_first().ok_or(Garbled)?;
         self.0.extend_from_slice(bytes);
         match *marker {
