@@ -149,3 +149,28 @@ fn a_ledger_that_has_heard_no_quorum_begins_no_change_of_the_roster() {
 fn two_changes_of_the_roster_at_once_do_not_split_the_notaries() {
     assert!(signs_after_two_changes(true), "the notaries are split");
 }
+
+/// Three notaries know of nothing after the stale ledger's tip, and the fourth shows that another ledger has gone on.
+#[test]
+fn a_quorum_of_stale_answers_confirms_no_head_query_while_a_later_checkpoint_is_known() {
+    for has_gone_on in [false, true] {
+        let mut database = empty_database();
+        let (mut economy, mut stale) = settled_ledger(&mut database);
+        let notaries = std::mem::replace(&mut stale.notaries, Notaries::new(&economy.fixture));
+        if has_gone_on {
+            economy.grow(8);
+        }
+        let mut other = start(&economy, notaries, &[&first_roster(&economy.fixture)]);
+        other.notaries.reach_only(1..4);
+        other.finish(&mut database);
+
+        stale.notaries = other.notaries;
+        stale.notaries.reach_only(FIRST);
+        stale.notaries.lose_disk(1);
+        stale.notaries.lose_disk(2);
+        stale.settlement.set_questions(1);
+        assert!(stale.notaries.answer_once(&mut stale.settlement, stale.now));
+        stale.settlement.prepare(&stale.lattice, stale.now, false);
+        assert_eq!(stale.settlement.report().confirmed_questions, Some(u64::from(!has_gone_on)));
+    }
+}

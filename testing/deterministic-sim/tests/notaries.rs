@@ -20,6 +20,7 @@ fn no_number_is_released_twice_and_the_ledger_recovers_whatever_the_seed_draws()
 }
 
 /// A second ledger took the answers that it had from before a change of the roster for a quorum of the new one.
+/// Directed: `a_quorum_of_stale_answers…` in `ledger/tests/notaries.rs`.
 #[test]
 fn a_ledger_that_knows_of_a_later_checkpoint_answers_no_head_query() {
     assert_eq!(sweep(&[90778234], 1, 1).failures, []);

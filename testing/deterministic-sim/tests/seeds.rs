@@ -185,14 +185,16 @@ fn a_wallet_whose_income_is_on_no_disk_answers_look_ups() {
     [90780622, 90010061, 90783656].into_iter().for_each(replay);
 }
 
-/// The answer crossed the restart of its link for a new ledger key. There is no directed test.
+/// The answer crossed the restart of its link for a new ledger key.
+/// Directed: `a_report_that_crosses_the_restart…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_full_node_does_not_sign_over_a_block_that_was_reported_as_its_link_restarted() {
     replay(91014303);
     replay(1701012841);
 }
 
-/// The payment was forgotten, listed again with no claim, and then read back so. There is no directed test.
+/// The payment was forgotten, listed again with no claim, and then read back so.
+/// Directed: `a_forgotten_payment_that_is_listed_again…` in `device/tests/light/old_payments.rs`.
 #[test]
 fn a_forgotten_payment_is_not_claimed_again_after_a_restart() {
     replay(1700784078);

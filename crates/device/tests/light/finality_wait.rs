@@ -82,9 +82,20 @@ fn a_stall_that_has_been_cut_off_for_a_minute_does_not_wait_even_once_the_road_i
     }
 }
 
-/// The ledger holds the first half and no rival, and that half still loses.
 #[test]
 fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
+    spend_twice_behind_two_gateways(0);
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the half that loses is accepted")]
+fn nor_do_they_if_the_ledger_signs_nothing_for_over_a_minute() {
+    spend_twice_behind_two_gateways(61);
+}
+
+/// For so many seconds the ledger holds the first half and no rival, and that half still loses.
+fn spend_twice_behind_two_gateways(seconds_between: u64) {
     let (mut mesh, other_gateway) = (Mesh::new("LGlllG"), 5);
     let old = mesh.backup(PAYER);
     let mut halves = [STALL, OTHER].map(|stall| {
@@ -109,6 +120,8 @@ fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
     mesh.start_from(PAYER, first_phone);
     mesh.join(PAYER, first_stall);
     mesh.within(5, |mesh| mesh.is_applied(LEDGER, &loser) && mesh.check(first_stall, &loser) == Check::Passed);
+    mesh.wait(seconds_between);
+    assert!(!is_accepted(&mut mesh, first_stall, &loser), "the half that loses is accepted");
     mesh.start_from(PAYER, second_phone);
     mesh.join(PAYER, second_stall);
     mesh.throughout(5, |mesh| !is_accepted(mesh, first_stall, &loser));

@@ -458,6 +458,42 @@ fn an_answer_with_a_void_leaf_still_proves_the_later_block_that_she_has_signed()
     }
 }
 
+/// The gateway has answered the payer's head query before it hears that she has restarted their link for the new key.
+#[test]
+fn a_report_that_crosses_the_restart_of_its_link_still_stops_a_full_nodes_owner() {
+    let mut mesh = Mesh::new("LGFll");
+    let old = mesh.backup(PAYER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let forgotten = mesh.pay(PAYER, PAYEE, 7);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &forgotten));
+    // The gateway is to answer itself, since the old ledger key's word will be void.
+    mesh.cut_off(LEDGER);
+    mesh.wait(130);
+    mesh.start_from(PAYER, old);
+
+    let (held_back, reports) = std::sync::mpsc::channel();
+    mesh.meddle(move |_, to, message| match &message {
+        Message::Light(kestrel_light::Message::Report(..)) if to == PAYER => {
+            held_back.send(message.encode()).unwrap();
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    mesh.chain(&[GATEWAY, RELAY, PAYER]);
+    let mut report = None;
+    mesh.within(5, |_| {
+        report = reports.try_recv().ok();
+        report.is_some()
+    });
+    mesh.cut_off(PAYER);
+    replace_ledger(&mut mesh);
+    let (peer, now) = (tell_new_key(&mut mesh), mesh.uptime(PAYER));
+    assert!(!mesh[PAYER].view().unwrap().holds(&forgotten));
+    assert_eq!(mesh[PAYER].owner().unwrap().later_block(), None);
+    mesh[PAYER].receive(peer, &report.unwrap(), now);
+    assert_eq!(mesh[PAYER].owner().unwrap().later_block(), Some(forgotten));
+}
+
 /// The payer loses her disk, and the new key voids the checkpoint of her last block but one. Returns her last block, and
 /// what its light payee has answered her.
 fn answer_from_before_a_new_key(mesh: &mut Mesh) -> (BlockId, Message) {

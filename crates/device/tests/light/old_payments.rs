@@ -149,6 +149,64 @@ fn a_new_ledger_key_does_not_make_a_forgotten_payment_new() {
     assert_never_accepted(&mut mesh, &sale.send, from);
 }
 
+/// A compaction has dropped her receive, and none follows the forgetting. So only the log's record of what was forgotten shows the earlier claim.
+#[test]
+fn a_forgotten_payment_that_is_listed_again_is_not_claimed_after_a_restart() {
+    let mut mesh = Mesh::new("LGlll");
+    let sale = sell(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    let compacting = Config { light_slack_bytes: 0, light_carried_bytes: 0, light_tail_blocks: 4, ..Config::DEFAULT };
+    for config in [compacting, Config { light_history: 8, ..Config::DEFAULT }] {
+        mesh.configure(STALL, config);
+        for _ in 0..20 {
+            mesh.pay(GATEWAY, STALL, 1);
+            mesh.wait(3);
+        }
+    }
+    mesh.within(30, |mesh| mesh.verdict(STALL, &sale.send).is_none());
+    mesh.cut_off(STALL);
+    let (last, started_at) = (mesh[STALL].view().unwrap().last_block(), mesh.now - mesh.uptime(STALL));
+    show(&mut mesh, started_at, sale.send, &sale.payment);
+    mesh.within(2, |mesh| mesh.verdict(STALL, &sale.send).is_some());
+
+    mesh[STALL].sync().unwrap();
+    mesh.cut_power(STALL);
+    mesh.join(STALL, NEIGHBOUR);
+    mesh.within(130, |mesh| mesh[STALL].may_sign());
+    mesh.wait(130);
+    assert_eq!(mesh[STALL].view().unwrap().last_block(), last, "the stall has signed a second receive");
+}
+
+/// An honest payer pays the absent stall, has that settled in town, and pays again. The stall is cut off when both proofs come.
+fn advice_on_a_late_payment(is_overtaken: bool) -> Option<Advice> {
+    let mut mesh = Mesh::new("LGlll");
+    let pay = |mesh: &mut Mesh, cents| {
+        let send = mesh.pay(CHEAT, STALL, cents);
+        (send, kestrel_proof::prove(mesh[CHEAT].light_wallet().unwrap().held(), &send, 1 << 16).unwrap())
+    };
+    let first = pay(&mut mesh, 100);
+    mesh.chain(&[LEDGER, GATEWAY, CHEAT]);
+    let in_town = mesh.pay(CHEAT, GATEWAY, 1);
+    mesh.within(30, |mesh| mesh.is_final(CHEAT, &in_town));
+    mesh.cut_off(CHEAT);
+    let second = pay(&mut mesh, 200);
+    let started_at = mesh.now - mesh.uptime(STALL);
+    for (send, proof) in [&second, &first].into_iter().skip(usize::from(!is_overtaken)) {
+        show(&mut mesh, started_at, *send, proof);
+        mesh.within(2, |mesh| mesh.is_applied(STALL, send));
+    }
+    mesh.join(STALL, NEIGHBOUR);
+    mesh.wait(70);
+    advice(&mut mesh, &first.0, 0)
+}
+
+#[test]
+#[should_panic(expected = "honest money is risky")]
+fn an_honest_payment_that_comes_after_its_payers_newer_leaf_is_not_risky() {
+    assert_eq!(advice_on_a_late_payment(false), Some(Advice::Accept), "the control");
+    assert_ne!(advice_on_a_late_payment(true), Some(Advice::Risky), "honest money is risky");
+}
+
 #[test]
 fn a_payment_that_she_has_just_claimed_is_still_accepted_after_a_power_cut() {
     let mut mesh = Mesh::new("LGlll");
