@@ -311,6 +311,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An old disk forked over a block that a neighbour could only name](named-block-after-a-new-key.md) |
 | | [A cut-off light wallet gave no voucher back](voucher-in-a-cut-off-village.md) |
 | | [The checks' excuses hid bugs](narrower-excuses.md) |
+| | [A second reading of the changed checks](second-reading-of-the-checks.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |

@@ -27,6 +27,7 @@ All are from 7bfab5ed, or builds just before it.
 - The restarted phone in `codes.test.js` [timed out once](busy-camera.md).
 
 ## Changed checks that need a second reader
+They [have since been read](second-reading-of-the-checks.md).
 - A backup no longer compares the values of bank accounts before it replaces another.
 - Two tests of attacks expect 503 where they expected 404. `bench/history.py` skips a null verdict, and one test of confirmations reads `shown` and not `balance`.
 - The simulation's payouts and the model's fuzzer allow a refund to a payer. The simulation judges a late entry by what the ledger held when it signed.

@@ -17,7 +17,8 @@ These are the other two. Causes were read in the code. The open ones are expecte
 | A refused call froze the bank's file. | The accounts are recorded before the refusal. | [Fixed](after-lost-books.md) |
 | A voided cash-out left the wrong sum owed. | Its retirement is repeated under the new key. | [Fixed](voided-cash-outs.md) |
 
-## Checks that they found weaker, and that still are
+## Checks that they found weaker
+[A second reading](second-reading-of-the-checks.md) says which still are.
 - The deterministic simulation checks discharges, but its owners answer from the oracle.
 - No checker judges the wait for finality. The simulation's bound on compensation allows an heir's whole income for each debtor.
 - The simulation of devices has notaries that always answer and start empty. `bench/history.py` always gives `--trust-notaries`, and excuses a 409 for any send that ends short.

@@ -23,4 +23,14 @@ Each target ran under libFuzzer for 4 to 16 minutes on a busy machine. CI runs e
 **A wrong guess.** The first `slices` was a merge of two devices with small slices. Its messages showed that it never sliced, since that merge has a checkpoint.
 
 **Thin or missing.** Confirmations in reports that a certified liar signs (`stolen-key`) had only 69 inputs. The four small files of `records` have no real record as a seed.
-The sealed records inside a kiosk's list, the books' backups, the console's forms, the guard's file and the notaries' framing have no target. `http` skips the calls that dial.
+`http` skips the calls that dial.
+
+**Five later targets** had only blind mutants of their seeds, with no libFuzzer, for up to four minutes each. None panicked.
+
+| Decoder | Target | Inputs |
+|---|---|---|
+| A record inside a kiosk's list, and its import | `household` | 29,208 |
+| The books' backup, changed before or after it is sealed | `books-backup` | 4,404 |
+| The console's forms, except those with a password | `console` | 165,793 |
+| The guard's file | `guard` | 30,939 |
+| The notaries' framing | `notary-pieces` | 200,024 |
