@@ -38,6 +38,15 @@ Independent tests of the core and of the clients found these on real processes. 
 
 **What remains.** If she claims the payment again before the old receive reaches her, that is B9.
 
+## The guard named a saved payment, and the wallet denied it
+**Seen.** A restored payer got 404 for her last payment, after her key had settled a longer branch on another phone.
+
+**Cause.** That branch ended the wait for the guard's block, and only the wait had kept a look-up from answering.
+
+**Fix.** A look-up of the guard's block gets 503 while that is not held. The case is `longer_rival_branch_makes_the_guard_deny_its_block`.
+
+**What remains.** The guard names only her last block, and only until she signs again. Other payments of the lost branch get 404 while nobody in reach has them.
+
 ## A change to a light wallet made every earlier income Risky
 **Seen.** The till said `risky` for a sale that was paid and final, since half of it had been claimed before the change.
 

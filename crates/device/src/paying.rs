@@ -301,7 +301,7 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
         let may_exist = self.has_stand_in() && !self.is_level() || self.awaits_backlog() || self.has_claimed_unheld(id);
-        let may_lack = may_exist || self.refuses_blocks_of(&id.account);
+        let may_lack = may_exist || self.lacks_guarded_block(id) || self.refuses_blocks_of(&id.account);
         if lookup == Lookup::Absent && may_lack { Lookup::Pending } else { lookup }
     }
 

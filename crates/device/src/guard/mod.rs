@@ -104,6 +104,11 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// Whether the guard names this block, and the wallet log lacks it. Her other phone's longer branch may have ended the wait for it.
+    pub(crate) fn lacks_guarded_block(&self, id: &BlockId) -> bool {
+        self.guard.as_ref().is_some_and(|guard| guard.record.block == Some(*id) && guard.logged != Some(*id))
+    }
+
     /// See [`Guard::lost_batch`].
     pub(crate) fn lost_batch(&self) -> &[BlockId] {
         self.guard.as_ref().map_or(&[], |guard| &guard.lost_batch)
