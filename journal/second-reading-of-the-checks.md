@@ -30,6 +30,9 @@ That control's 503 has a cause, which was read. Any evidence with a state root r
 | A test of PostgreSQL lost its failing read. | No read confirms a question any more. Its successor requires a quorum of notaries. |
 | `kestrel sim` accepts a 409 for a short send. | The answer must name that send, at the order's price. |
 | The browser tests allow "Hand it over" 75 s. | The wait itself is held to 61 s on virtual time. |
+| Three tests give `replace-ledger` the flag `--ignore-notaries`. | They empty the notaries to stage a missed side, which is now refused. One also requires that refusal. |
+| The simulation no longer forces, after an hour, an account that only has short sends. | That is the new rule. An unpaid purchase must still count, by the oracle. |
+| A test of circuits first has the ledger list the rig's own visits. | Its assertions are the same. |
 
 ## Still looser than they might be
 - The narrow join has 12 B/s for each wallet, after it had failed at 8. It still fails at 8, which is now a second test that is expected to fail.
@@ -49,7 +52,10 @@ It now approves just such losers, in 12 of 5,000 seeds, and still requires that 
 
 ## A true alarm
 One of those records had no cheat, and still called a payment Risky (`outdated`) for some seconds. The stall had been paused, and got the payment after the ledger had settled it. Her check then ended with no route.
-By reading, a newer leaf or payment of the payer had passed it, which looks like a replay. Saying Wait while the ledger is near was tried: it did not cure that, and another test requires Risky at once. The check stays as it is. `an_honest_payment_that_comes_after_its_payers_newer_leaf…` shows it, and is expected to fail.
+By reading, a newer leaf or payment of the payer had passed it, which looks like a replay. CI's short record then showed it with no fault at all, on an overloaded machine. There the payer was the gateway, whose word cannot pass its own payment.
+
+Such a payment now says Wait while it awaits finality: `a_payment_that_a_leaf_has_passed_is_not_risky_while…`. The judge stays as it is.
+At a cut-off stall it is still Risky. `an_honest_payment_that_comes_after_its_payers_newer_leaf…` shows that, and is expected to fail.
 
 ## The earlier excuses and changed tests
 The excuses that [were narrowed](narrower-excuses.md) were read again, and are as that entry says. Before the mesh settles, `kestrel sim` still passes any 503 to a look-up, uncounted. The simulation no longer lets an old disk deny a payment.

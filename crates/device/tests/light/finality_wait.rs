@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
+use kestrel_light::Message as Light;
 use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 
@@ -189,4 +190,37 @@ fn a_phone_that_wakes_after_hours_with_no_ledger_in_reach_waits_only_20_s() {
         mesh.throughout(15, |mesh| !is_accepted(mesh, STALL, &send));
         mesh.within(6, |mesh| is_accepted(mesh, STALL, &send));
     }
+}
+
+/// No node's word passes its own payment. The gateway's second payment brings a leaf that has passed its first,
+/// and overtakes the report that ends the check.
+#[test]
+fn a_payment_that_a_leaf_has_passed_is_not_risky_while_its_finality_is_on_the_way() {
+    let [mut mesh, _] = towns();
+    mesh.is_settling = false;
+    let (held_back, reports) = std::sync::mpsc::channel();
+    mesh.meddle(move |_, to, message| match message {
+        Message::Light(Light::Report(..) | Light::ShortReport(_) | Light::FloodedReport(..)) if to == STALL => {
+            held_back.send(message.encode()).unwrap();
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    let first = mesh.pay(GATEWAY, STALL, 7);
+    mesh.wait(1);
+    let early_reports = Vec::from_iter(reports.try_iter());
+    mesh.pay(GATEWAY, OTHER, 1);
+    mesh.is_settling = true;
+    mesh.wait(3);
+    let second = mesh.pay(GATEWAY, STALL, 8);
+    mesh.within(2, |mesh| mesh.is_applied(STALL, &second));
+    let (link, now) = (mesh.link_between(STALL, GATEWAY), mesh.uptime(STALL));
+    early_reports.iter().for_each(|report| mesh[STALL].receive(link, report, now));
+    mesh.within(5, |mesh| mesh.check(STALL, &first) == Check::Outdated);
+    assert_eq!(advice(&mut mesh, STALL, &first), Some(Advice::Wait));
+    mesh.cut_off(STALL);
+    mesh.within(60, |mesh| advice(mesh, STALL, &first) == Some(Advice::Risky));
+    mesh.stop_meddling();
+    mesh.join(GATEWAY, STALL);
+    mesh.within(60, |mesh| is_accepted(mesh, STALL, &first));
 }
