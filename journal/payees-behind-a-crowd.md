@@ -26,5 +26,20 @@ All are release builds, and shared the machine with builds, at loads of 100 to 3
 
 That run of aa5a8f52 also failed, since 12 of about 1,000 look-ups at once took over 4 s on the settled mesh.
 
+## On an idle machine
+`road` 3655545590, three runs of each build in turn on 32 cores. All held every promise. The later build has all the fixes up to this one, so this is their joint cost.
+
+| | a973a480 | With the fixes |
+|---|---|---|
+| Missed, of 8,429 | 9, 8, 10 | **53,** 15, 9 |
+| Saved, median | 0.31, 0.36, 0.31 s | 0.41, 0.41, 0.40 s |
+| Saved, p99 | 2.3, 2.7, 2.5 s | 6.8, 3.9, 5.0 s |
+| Final, median | 38, 51, 30 s | 45, 49, 40 s |
+| KB a payment, over all links | 84, 114, 85 | 90, 92, 94 |
+| Processor time | 1,912, 2,214, 1,976 s | 2,075, 2,147, 2,146 s |
+| The largest light heap | 16.2, 16.5, 15.2 MB | 18.2, 18.0, 18.3 MB |
+
+**So the fix is only partial.** The first run's misses were in the minute of the officer's burst and the heal. We infer that her payee query is still replaced after 5 s, when its answer takes longer.
+
 ## Cost
 Behind a crowd, a slow look-up of a payee sends one query to each neighbour, and another each time that its wait has doubled.

@@ -1,6 +1,6 @@
 # A second reading of the changed checks
 
-A review read each check that had been changed during the fixes against its earlier form. It had written none of them. What it changed in turn has had no further reader.
+A review read each check that had been changed during the fixes against its earlier form. It had written none of them. Another reader then went through its changes to the judge and the fuzzer, and found no excuse but the three that are counted.
 
 ## Made strict again
 | Check | It let pass | Now |
