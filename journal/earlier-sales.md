@@ -16,7 +16,7 @@ Independent tests of the core and of the clients found these on real processes. 
 
 **Cause.** A sale of unknown size counted only during that wait.
 
-**Fix.** It counts until its send comes, or she writes it off by saving her limit. The case is `asking_for_her_balance_frees_the_limit`.
+**Fix.** It counts until its send comes, or she overrules and then saves her limit. The case is `asking_for_her_balance_frees_the_limit`.
 
 **Cost.** Until then every provisional payment is Risky. The overrule screen says so.
 
@@ -56,6 +56,15 @@ Independent tests of the core and of the clients found these on real processes. 
 
 **What remains.** The history still says `maybe-claimed`, and so does the till until the payment is final. We tried to go by her wallet log there too.
 The simulation and `an_old_payment_that_is_shown_again_with_its_receive…` both failed, rightly: an old sale that is listed afresh would pass for a new one.
+
+## Three faults of those fixes
+An independent test of the fixes found these. The cases are in `regressions/refused_sales.py`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A backdated payment that she was told to refuse used up her limit, and could not be written off. | Her receive logged the whole amount though the rejection was only provisional. | The receive logs what it recovered. The history counts the rest once it is final. |
+| A plain restart made a refused payment a loss. | While the guard named a lost batch, each start logged afresh that all earlier sales might be forgotten. | The wallet log names the sends whose loss it has allowed for. |
+| Lowering her limit turned Risky into "Hand it over". | Any saving of the limit wrote off the sales of unknown size. | It does so only once she has overruled the wait for them. |
 
 ## `/v1/changes` was slow to withdraw an acceptance
 **Seen.** Ten seconds after 1,000 provisional payments had become Risky, it had told of 176.

@@ -10,7 +10,7 @@ This was read, and not reproduced on real processes. No payer can check her own 
 `Facts::advise` called that Risky at once, though the ledger was in reach and about to decide it.
 
 ## Fix
-`outdated` waits for finality, as untraced money does. It is Risky if that wait runs out, and is never accepted before it is final.
+While a neighbour claims a way to the ledger, `outdated` waits for finality, as untraced money does. It is Risky if that wait runs out, and is never accepted before it is final.
 `a_payment_that_a_newer_leaf_has_passed_waits_for_finality_before_it_is_risky` shows it.
 
 ## Cost

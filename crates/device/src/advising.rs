@@ -58,8 +58,10 @@ impl<D: Disk> Device<D> {
                 (minute.saturating_add(1), LostSales::None)
             }
         };
+        let mut entries = vec![LogEntry::SalesForgotten(before)];
+        entries.extend(self.lost_batch().iter().copied().map(LogEntry::BatchLost));
         let account = self.account.as_mut().expect("it has an owner");
-        if account.write(self.role.network(), LogEntry::SalesForgotten(before)).is_ok() {
+        if entries.into_iter().all(|entry| account.write(self.role.network(), entry).is_ok()) {
             self.cx.note_sync(account.sync());
             self.guard_batched(None);
             self.lost_sales = next;

@@ -455,6 +455,7 @@ fn nothing_is_backed_up_or_restored_into_the_mirror_of_a_running_ledger() {
 #[test]
 fn a_new_ledger_whose_database_cannot_be_made_can_be_tried_again() {
     let mut machine = machine_with_a_ledger();
+    PATIENCE.until(|| machine.attempt("kestrel export out --network net/network.json --data net/ledger").is_ok());
     machine.kill("net/ledger");
     let replace = "kestrel replace-ledger new --side net/ledger --network net/network.json --key net/keys/0.key";
     assert!(machine.attempt(&format!("{replace} --database postgres://nobody@127.0.0.1:1/none")).is_err());

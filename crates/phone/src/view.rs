@@ -247,6 +247,10 @@ impl<'a> View<'a> {
         Self { limit: page.limit(), page, device }
     }
 
+    pub fn losses_to_write_off(&self) -> Vec<BlockId> {
+        [self.page.final_losses(), self.device.given_up_sales()].concat()
+    }
+
     pub fn history(&self) -> &History {
         self.page.history()
     }

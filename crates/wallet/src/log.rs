@@ -27,7 +27,7 @@ pub enum LogEntry {
         signature: Signed,
         /// For a payment, the [`crate::Order::request`].
         request: Option<Hash>,
-        /// For a receive of a send that was already rejected, the cents that it recovered. If a lost disk may have accepted it, all of them.
+        /// For a receive of a send that was already rejected, the cents that it recovered.
         recovered: Option<u64>,
     },
     /// Another device holds a block of hers durably, and so her payments up to it are saved.
@@ -67,6 +67,8 @@ pub enum LogEntry {
     Doubt(BlockId, Doubt),
     /// A disk that is since lost may have accepted payments of any minute before this, and left no receive elsewhere.
     SalesForgotten(u32),
+    /// The guard names this send of a batch, and an earlier [`LogEntry::SalesForgotten`] has allowed for its loss.
+    BatchLost(BlockId),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

@@ -98,7 +98,7 @@ impl<'a> Page<'a> {
         Self { owner, view, limit, unknown_sales }
     }
 
-    /// Counts these of her [`Page::final_losses`] against her limit no longer.
+    /// Counts these of her [`Page::final_losses`] and unknown sales against her limit no longer.
     pub fn write_off(&mut self, sends: &BTreeSet<BlockId>) {
         self.limit.written_off = sends.iter().map(|send| self.final_loss(send)).fold(0, u64::saturating_add);
         self.unknown_sales.retain(|send| !sends.contains(send));
@@ -157,11 +157,10 @@ impl<'a> Page<'a> {
         self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
     }
 
-    /// The payments in which she has lost money for good, and the sales that have gone with a disk.
+    /// The payments in which she has lost money for good.
     pub fn final_losses(&self) -> Vec<BlockId> {
         let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good() > 0);
-        let unlisted = self.owner.noted_losses().chain(&self.unknown_sales).copied();
-        losses.map(|(number, _)| self.view.id_of(*number)).chain(unlisted).collect()
+        losses.map(|(number, _)| self.view.id_of(*number)).chain(self.owner.noted_losses().copied()).collect()
     }
 
     /// What one payment adds to her final losses. That is nothing once her device has forgotten it.
@@ -238,6 +237,7 @@ impl<'a> Page<'a> {
         let facts = Facts {
             has_met_peer: self.owner.has_met_peer(),
             expects_finality: self.owner.expects_finality(send),
+            has_road: self.owner.has_road(),
             is_counted,
             caught_up: self.view.is_caught_up(),
             may_have_claimed: may_lack_blocks && !state.claimed,

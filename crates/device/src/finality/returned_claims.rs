@@ -87,6 +87,11 @@ impl<D: Disk> Device<D> {
         sends
     }
 
+    /// The sales of unknown size that she has chosen to go on without, and so may write off.
+    pub fn given_up_sales(&self) -> Vec<BlockId> {
+        if self.awaits_income() { Vec::new() } else { self.unknown_sales() }
+    }
+
     /// Whether an old disk is within the time that it gets to fetch its proofs again.
     pub(super) fn is_recovering_proofs(&self) -> bool {
         let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };

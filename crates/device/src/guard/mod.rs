@@ -9,9 +9,10 @@
 
 mod file;
 
+use std::collections::BTreeSet;
 use std::io;
 
-use kestrel_lattice::{BlockId, Network, Run};
+use kestrel_lattice::{BlockId, Hash, Network, Run};
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::{LogEntry, Readiness, RunSource};
@@ -64,7 +65,8 @@ impl<D: Disk> Device<D> {
         let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
         let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
         let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
-        let mut has_lost_batch = lost_batch.iter().any(|send| owner.own_claims().rank(send).is_none());
+        let unclaimed =
+            Vec::from_iter(lost_batch.iter().copied().filter(|send| owner.own_claims().rank(send).is_none()));
         // The last run may have stopped between writing the wallet log and the guard.
         if let Some(logged) = logged
             && self.is_logged_after(logged, record.block)?
@@ -86,12 +88,25 @@ impl<D: Disk> Device<D> {
         if has_old_light_log {
             self.distrust_root_at_start();
         }
-        if let Some(hash) = record.batched {
-            let is_it = |entry: &LogEntry| matches!(entry, LogEntry::Batched(send) if send.hash == hash);
-            has_lost_batch |= !self.read_wallet_log()?.iter().any(is_it);
+        self.await_lost_batch(record.batched, &unclaimed)
+    }
+
+    /// Waits if the wallet log lacks the `last` send that she has batched, or others that are still `unclaimed`.
+    /// Only a loss that is new to the wallet log can have taken any later sales with it.
+    fn await_lost_batch(&mut self, last: Option<Hash>, unclaimed: &[BlockId]) -> io::Result<()> {
+        if last.is_none() && unclaimed.is_empty() {
+            return Ok(());
         }
-        if has_lost_batch {
+        let mut unlogged = BTreeSet::from_iter(unclaimed.iter().map(|send| send.hash).chain(last));
+        for entry in self.read_wallet_log()? {
+            if let LogEntry::Batched(send) | LogEntry::BatchLost(send) = entry {
+                unlogged.remove(&send.hash);
+            }
+        }
+        if !unlogged.is_empty() {
             self.lost_sales = LostSales::Batch;
+        }
+        if !unlogged.is_empty() || !unclaimed.is_empty() {
             self.await_income();
         }
         Ok(())

@@ -116,7 +116,7 @@ impl Phone {
     /// Durably sets how many cents of provisional money the owner will hold, and writes off the final losses so far.
     /// With 0, only a final payment is good enough. Raising the limit needs the PIN, and so does writing off a loss.
     pub async fn set_limit(&self, cents: u64) -> Result<(), Error> {
-        let (losses, limit) = (self.look(|view| view.page.final_losses()).await?, self.limit.clone());
+        let (losses, limit) = (self.look(|view| view.losses_to_write_off()).await?, self.limit.clone());
         let present = limit.get();
         if cents > present.cents || losses.iter().any(|loss| !present.written_off.contains(loss)) {
             self.spend_unlock(LockedOrder::new("limit", &cents))?;

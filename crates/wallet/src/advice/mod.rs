@@ -42,6 +42,8 @@ pub struct Facts {
     pub equivocation: bool,
     /// The payment is new, and the ledger may well decide it within seconds.
     pub expects_finality: bool,
+    /// A neighbour claims a way to the ledger now. A payer's newer leaf may then only have outrun the proof of her payment.
+    pub has_road: bool,
     /// Only what is counted uses up her limit, so two payments that are not could each be accepted within it.
     pub is_counted: bool,
     /// See [`crate::history::Money::at_risk`]. It includes this payment.
@@ -80,7 +82,7 @@ impl Facts {
         if matches!(check, Check::Pending | Check::Delayed) || self.may_have_claimed {
             return Advice::Wait;
         }
-        if check == Check::Unanswered {
+        if check == Check::Unanswered || check == Check::Outdated && !self.has_road {
             return Advice::Risky;
         }
         // With the ledger so near, what the trace lacks is most likely on its way.

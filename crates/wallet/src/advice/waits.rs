@@ -136,6 +136,10 @@ impl Waits {
         self.running.contains(send) || self.before_start == Nearby::Ledger
     }
 
+    pub fn has_road(&self) -> bool {
+        self.claimed == (Nearby::Ledger, None)
+    }
+
     /// The payments that have begun to wait in the last minute.
     pub fn recent(&self) -> impl Iterator<Item = &BlockId> {
         self.running.iter()

@@ -37,6 +37,11 @@ impl Owner {
         self.claims.waits.expects_finality(send)
     }
 
+    /// Whether a neighbour claims a way to the ledger now.
+    pub(crate) fn has_road(&self) -> bool {
+        self.claims.waits.has_road()
+    }
+
     /// Whether a lost disk may have accepted this payment. No receive need show that she has handed over goods for it.
     pub(crate) fn may_have_forgotten(&self, view: &dyn View, payment: &Payment) -> bool {
         let earliest = super::day_of(view, payment).map(Day::start).or(payment.minute);

@@ -210,6 +210,7 @@ impl Owner {
             LogEntry::Nearby(nearby) => self.claims.waits.record(nearby),
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
             LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
+            LogEntry::BatchLost(_) => {}
             LogEntry::Batched(send) => {
                 self.batching.accepted.insert(send);
                 self.own_claims.note(&send);

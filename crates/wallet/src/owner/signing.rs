@@ -132,15 +132,8 @@ impl Owner {
     }
 
     pub(super) fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
-        let payment = view.payment(&source)?;
-        let recovered = if payment.shown().verdict == Verdict::Applied {
-            None
-        } else if self.may_have_forgotten(view, &payment) {
-            // A lost disk may have handed over goods for all of it.
-            Some(payment.amount.cents())
-        } else {
-            Some(payment.shown().moved)
-        };
+        let judgement = view.payment(&source)?.shown();
+        let recovered = if judgement.verdict == Verdict::Applied { None } else { Some(judgement.moved) };
         Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))
     }
 

@@ -14,6 +14,7 @@ const CONTEXT: Facts = Facts {
     caught_up: true,
     has_met_peer: true,
     expects_finality: false,
+    has_road: true,
     is_counted: true,
     may_have_claimed: false,
     equivocation: false,
