@@ -9,6 +9,16 @@
 | A closing to an excluded neighbour's phone ended her exclusion. | An exclusion took back the decision that they are two households. | It does so only if they have one name or ID number. |
 | A cleared household was held back as `paid-twin` of an excluded neighbour. | Any excluded twin counted as a possible duplicate. | Not one with another name and another ID number. |
 
+A second independent test found that those fixes had caused three more.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A household was paid once both its old and its new account were excluded. | Each exclusion named the other account, and so passed for a duplicate's. | That takes an original that is not excluded itself. |
+| A paid record was excluded, and the spouse's let in. The programme paid again. | Spouses differ in name and in ID number. | The hold is lifted only if another paid household gives that phone number too. |
+| A duplicate was closed to a senior neighbour, and its original became doubtful. | He was filed under its details. | He is compared under them, and not filed. |
+
+Where a village shares one number, a spouse's record still cannot be told from a neighbour's, and the officer's word decides.
+
 **Tests.** `regressions/shared_phones.py`.
 
 **Cost.** A later household that takes in an excluded one's account waits for one decision. The last hold still applies if either has no ID number, and a person must then confirm that row.

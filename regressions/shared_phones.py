@@ -141,5 +141,57 @@ def flipped_bit_in_a_decision_pays_an_excluded_household(binary: Path, trigger: 
         return paid == 5000, f"the refusal is {refusal}, and the round paid {paid}. {backup.stdout}{backup.stderr}"
 
 
+@case
+def household_is_paid_again_under_the_spouses_record(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Bilal is paid. His wife enrols the same household, with its phone number. An officer excludes his record and lets
+    hers be paid in its place, and the round is run again. With the trigger she has given her own ID number."""
+    with Programme(binary) as office:
+        register(office, "bilal", id_number="111222", phone=PHONE)
+        read_list(office, "bilal")
+        assert pay_register(office, "May food") == 5000
+        register(office, "amal", id_number="333444" if trigger else "", phone=PHONE)
+        read_list(office, "amal")
+        decide(office, "bilal", False)
+        decide(office, "amal", True)
+        paid = pay_register(office, "May food")
+        return paid == 5000, f"one programme has paid the household {paid}"
+
+
+@case
+def two_exclusions_cancel_each_other(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal's first account is closed to her second, whose ID number has a typing error. An officer says "do not pay" of
+    both. With the trigger he excludes the first after the closing, and else before it."""
+    with Programme(binary) as office:
+        register(office, "bilal")
+        register(office, "old", name="Amal Said", place="Ford", id_number="333444")
+        read_list(office, "bilal", "old")
+        register(office, "new", name="Amal Said", place="Ford", id_number="334344")
+        read_list(office, "new")
+        if not trigger:
+            decide(office, "old", False)
+        close(office, "old", "new")
+        if trigger:
+            decide(office, "old", False)
+        asked = doubts(office)
+        decide(office, "new", False)
+        paid = pay_register(office, "June")
+        return paid == 5000, f"the page asked about {asked}, she is {status(office, 'new')}, and the round paid {paid}"
+
+
+@case
+def closing_a_duplicate_to_a_neighbour_stops_the_original(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal has enrolled twice, after Bilal, and her second record is excluded. With the trigger it is closed to his."""
+    with Programme(binary) as office:
+        for name in ("bilal", "first", "second"):
+            details = {"id_number": "111222"} if name == "bilal" else {"name": "Amal Said", "id_number": "333444"}
+            register(office, name, **details)
+            read_list(office, name)
+        decide(office, "second", False)
+        if trigger:
+            close(office, "second", "bilal")
+        asked, paid = doubts(office), pay_register(office, "June")
+        return paid == 10_000, f"she is {status(office, 'first')}, the page asks about {asked}, and two got {paid}"
+
+
 if __name__ == "__main__":
     main()

@@ -195,7 +195,10 @@ impl Facts {
             let Some(decision) = self.latest_decision(entry) else { continue };
             // A duplicate that was excluded, and then joined to its original, has the original's status.
             let joined_since = if decision.is_migrated { &succession.accounts[..at] } else { &succession.accounts };
-            if decision.is_paid || !decision.twins.iter().any(|twin| has(joined_since, twin)) {
+            let is_original = |twin: &&Entry| {
+                decision.twins.contains(&twin.address) && self.latest_decision(twin).is_none_or(|it| it.is_paid)
+            };
+            if decision.is_paid || !joined_since.iter().any(is_original) {
                 return Some(decision.is_paid);
             }
         }
@@ -366,7 +369,8 @@ impl Judging<'_> {
         let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
         self.statuses.push(status);
         self.note_duplicates(at, &twins, outcome);
-        for key in likenesses.iter().flat_map(Likeness::filed_under) {
+        // Its seniority is not its guests', who are filed by themselves.
+        for key in likenesses[..succession.accounts.len()].iter().flat_map(Likeness::filed_under) {
             if status != Status::Doubtful {
                 let holders =
                     if status == Status::Ok { &mut self.first_paid_with } else { &mut self.first_barred_with };
@@ -449,10 +453,12 @@ impl Judging<'_> {
         let mut originals = BTreeSet::new();
         if self.statuses[at] == Status::Ok {
             originals.insert(at);
+            // Spouses differ in name and ID number too. But a phone number that two paid households give joins nobody.
+            let shares_number = twins.iter().any(|&(twin, _)| self.statuses[twin] == Status::Ok);
             for &(twin, _) in twins {
                 // A person has let it be paid beside that twin, but may have meant in its place.
                 if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful)
-                    && !are_strangers(self.successions[at].latest(), self.successions[twin].latest())
+                    && !(shares_number && are_strangers(self.successions[at].latest(), self.successions[twin].latest()))
                 {
                     note(at, twin);
                 }
