@@ -94,7 +94,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         let is_short = |debts: &Debts<S>| {
             let short = debts.due_short(account).into_iter().chain(debts.inherited(account));
             let cents = short.fold(0, |cents: u64, debt| cents.saturating_add(debt.cents));
-            !debts.is_in_arrears(account) || cents > 0 && debts.arrears(account) == cents
+            // A sum that has saturated would hide any other debt, and no money can pay it.
+            !debts.is_in_arrears(account) || (1..u64::MAX).contains(&cents) && debts.arrears(account) == cents
         };
         self.of(account) == Some(Flag::Arrears) && is_short(&self.debts) && is_short(&self.settled_debts)
     }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
-use kestrel_proof::Flags;
 
 use super::light::{ids, wallet};
 use super::{Held, Observed, Oracle};
@@ -63,11 +62,16 @@ impl Oracle {
         };
         let may_owe = |account: Address| blocks.get(&account).is_some_and(|held| held.iter().any(has_rejection));
         let (views, mut accounts) = ([Debts::new(lattice), Debts::settled(lattice)], BTreeSet::new());
-        let flags = Flags::from_blocks(lattice);
         for (&address, held) in &blocks {
             let account = lattice.account(&address).expect("it has blocks");
             let is_in_arrears = views.iter().any(|debts| debts.is_in_arrears(account));
-            let owes_for_losers = is_in_arrears && !flags.is_only_short(account);
+            let owes_beyond_short_sends = |debts: &Debts<_>| {
+                let short = [debts.due_short(account), debts.inherited(account)].concat();
+                let cents: u128 = short.iter().map(|debt| u128::from(debt.cents)).sum();
+                debts.is_in_arrears(account) && (cents == 0 || cents != u128::from(debts.arrears(account)))
+            };
+            let owes_for_losers =
+                is_in_arrears && lattice.heir(account).is_some() || views.iter().any(owes_beyond_short_sends);
             if is_in_arrears {
                 let has_cause = may_owe(address) || self.closed_to(address).any(may_owe);
                 assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
