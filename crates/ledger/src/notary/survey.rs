@@ -101,9 +101,14 @@ impl Survey {
 
     /// Succeeds if each released checkpoint is in the history of one of [`Survey::notaries`], or is [`Survey::vote`].
     ///
-    /// The caller says whether it `knows_later_key` than [`Survey::network`], and which is the latest roster that any
-    /// ledger's database has `recorded`.
-    pub fn require_quorum(&self, knows_later_key: bool, recorded: Option<u64>) -> Result<(), SurveyError> {
+    /// The caller says whether it `knows_later_key` than [`Survey::network`], whether it `has_checkpoints`, and which is the
+    /// latest roster that any ledger's database has `recorded`.
+    pub fn require_quorum(
+        &self,
+        knows_later_key: bool,
+        has_checkpoints: bool,
+        recorded: Option<u64>,
+    ) -> Result<(), SurveyError> {
         // A roster takes over only with a quorum of the one before it, unless it begins with a new ledger key.
         let first_named = self.named.iter().flat_map(Rosters::all).next().map(Roster::serial);
         let rosters = match self.running_roster() {
@@ -122,7 +127,8 @@ impl Survey {
         };
         let unheard = BTreeSet::from_iter(rosters.iter().filter(|it| !is_heard(it)).flat_map(Roster::members).cloned());
         if unheard.is_empty() {
-            return if self.have_served(&rosters, recorded) { Ok(()) } else { Err(SurveyError::Strangers) };
+            let have_served = self.have_served(&rosters, recorded) && !(has_checkpoints && self.serve_empty_ledger());
+            return if have_served { Ok(()) } else { Err(SurveyError::Strangers) };
         }
         let hosts = Vec::from_iter(unheard.intersection(&self.silent).map(|member| member.host.as_str()));
         Err(SurveyError::NoQuorum(hosts.join(", ")))
@@ -204,6 +210,12 @@ impl Survey {
     fn have_served(&self, rosters: &[Roster], recorded: Option<u64>) -> bool {
         let is_recorded = rosters.iter().any(|roster| Some(roster.serial()) == recorded);
         is_recorded || self.configuration().is_some_and(|known| !known.has_gateways() || recorded.is_none())
+    }
+
+    /// Whether they know a ledger, and yet have stored no checkpoint. A database that was made anew knows no earlier roster.
+    fn serve_empty_ledger(&self) -> bool {
+        let is_empty = |notary: &AnyNotary| notary.tip().number == 0 && notary.state().vote().is_none();
+        self.configuration().is_some() && self.all().all(is_empty)
     }
 
     fn stopped_members(&self, roster: &Roster) -> usize {

@@ -24,7 +24,8 @@ impl Sides {
             return Ok(());
         }
         let knows_later_key = survey.network().is_some_and(|theirs| has_later_key(&self.lattices, theirs));
-        survey.require_quorum(knows_later_key, self.recorded_roster).map_err(|error| {
+        let has_checkpoints = self.lattices.iter().any(|side| side.last_checkpoint().0 > 0);
+        survey.require_quorum(knows_later_key, has_checkpoints, self.recorded_roster).map_err(|error| {
             anyhow!("{error}. If they are gone for good, --ignore-notaries goes on, and may undo final payments")
         })?;
 
