@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Holes beside the fixes to `replace-ledger`, closed relays and the cheat's hour."""
+
+import shutil
+import time
+from pathlib import Path
+
+import rig
+from after_recovery import AS_AGENCY, start_next_ledger
+from ledger import World
+from ledger_recovery import NET, appoint, new_notaries, notarised, ok
+from rigs.cases import CASES, case, main
+from rigs.waiting import need, poll
+from rigs.world import running, settled
+
+CASES.clear()  # those of the files above
+
+
+@case
+def an_empty_ledger_makes_new_notaries_a_quorum(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The ledger's disk and the roster's files are lost, and its notaries run. The agency appoints four new ones, and
+    gives `replace-ledger` a lagging gateway's folder. With the trigger an empty ledger has first run with them."""
+    with notarised(binary, "a-G") as mesh:
+        payer, payee, ledger = mesh["a G L"]
+        payee.see_final(payer.pay(payee, 1))
+        settled(payee)
+        for node in (ledger, payee):
+            node.back_up()
+        payment = payer.pay(payee, 700)
+        payee.see_final(payment)
+        settled(payee)
+        for node in (ledger, payer, payee):
+            node.kill()
+        for file in (mesh.folder / "notaries.json", *mesh.folder.glob("keys/*.notaries")):
+            file.unlink()
+        appoint(mesh, [it.member for it in new_notaries(mesh)])
+        if trigger:
+            shutil.rmtree(ledger.data)
+            ok(mesh, "create-ledger", *NET, "--data", ledger.data)
+            ledger.start()
+            time.sleep(10)
+            ledger.kill()
+        words = ["--side", f"{payee.data}.old", "--trust-notaries", "--notaries", "notaries.json", *AS_AGENCY]
+        made = mesh.run("replace-ledger", "next", *words)
+        if made.returncode:
+            return "notaries" in made.stderr, made.stderr
+        state = start_next_ledger(mesh)
+        status, _ = poll(lambda: ledger.ask(f"payments/{payment}"), lambda it: it[0] in (200, 404), 30)
+        return status == 200, f"the new ledger is {state}, and answers {status} for a final payment. {made.stdout}"
+
+
+@case
+def restarted_kiosk_behind_a_closed_relay_cannot_sign(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """In a cut-off hamlet, a kiosk reaches a phone only through a relay. With the trigger that relay is closed."""
+    with running(binary, "F-x a-x x-A") as mesh:
+        kiosk, relay, agency = mesh["F x A"]
+        if trigger:
+            ok(mesh, "close", relay.address, "--heir", "agency", "--data", agency.data)
+        time.sleep(20)
+        mesh.cut("x-A")
+        time.sleep(15)
+        kiosk.restart()
+        seen = poll(lambda: kiosk.status() or {}, lambda it: it.get("may_sign"), 180)
+        return seen["may_sign"], f"it waits for {seen['waits_for']}, and can_overrule is {seen['can_overrule']}"
+
+
+@case
+def huge_overdrafts_spare_a_cheat_his_hour(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cheat owes for a lost send and for three overdrafts, which with the trigger add up to over 2^64 cents. A later
+    send of his then reaches the ledger without its source."""
+    rig.HOST = rig.own_host()
+    with World(binary) as world:
+        overdrafts = [("a", 1, 2, 2**63 - 1 if trigger else 2**60, 0)] * 3
+        rows = [("all", 0, 1, 100), ("all", 0, 4, 50), ("a", 1, 3, 100), *overdrafts, ("b", 1, 5, 100, 0)]
+        world.forge(rows, range(9))
+        ledger = world.ledger("--cheat-deadline", 10)
+        world.upload(ledger, 6, "a")
+        world.upload(ledger, 7, "b")
+        world.copy("net/b", "cheat")
+        world.copy("net/b", "friend")
+        friend = world.start("friend", 4, "node", [])
+        cheat = world.start("cheat", 1, "node", ["--peer", f"{rig.HOST}:{friend.port}"])
+        need(lambda: friend.call("payments", {"to": world.address[1], "amount": 50}, "once"), "payment")
+        need(lambda: [cheat.call("wallet/overrule", {"confirm": True}, "go"), cheat.status()["may_sign"]][1], "start")
+        time.sleep(11)  # his wallet claims the money, and spends it on a debt
+        cheat.stop()
+        friend.stop()
+        for name in ("blocks.log", "lattice.snapshot"):
+            (world.root / "cheat" / name).unlink(missing_ok=True)
+        world.start("cheat", 1, "node", ["--peer", f"{rig.HOST}:{world.gateway(7, 'net/b').port}"])
+        need(lambda: ledger.status()["waiting_sends"], "waiting send")
+        waiting = poll(lambda: ledger.status()["waiting_sends"], lambda count: not count, 50)
+        return not waiting, f"{waiting} sends wait after five cheat's hours"
+
+
+if __name__ == "__main__":
+    main()
