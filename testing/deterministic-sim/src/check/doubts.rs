@@ -24,6 +24,8 @@ pub struct HeldDoubts {
     lattice: (u32, u64),
     /// Whether it has worked on a bundle since.
     pub has_bundle: bool,
+    /// Whether it had before that flush. A bundle's disputes end one flush after it has gone in.
+    had_bundle: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,7 +56,7 @@ impl World {
             held.payments.clear();
         }
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
-        held.evidence_bytes = 0;
+        (held.evidence_bytes, held.had_bundle) = (0, false);
     }
 
     /// Call it after every flush.
@@ -64,7 +66,7 @@ impl World {
         let (Some(owner), Some(view)) = (device.owner(), device.view()) else { return Ok(()) };
         let lattice = device.lattice_if_full().map_or((0, 0), |it| (it.len(), it.last_checkpoint().0));
         let has_grown = lattice.0 > held.lattice.0 || lattice.1 > held.lattice.1;
-        let has_evidence = held.evidence_bytes != evidence_bytes || has_grown || held.has_bundle;
+        let has_evidence = held.evidence_bytes != evidence_bytes || has_grown || held.has_bundle || held.had_bundle;
         let is_written = !device.is_storage_full() && owner.unlogged_for_advice().is_empty();
 
         let numbers = view.next_number().saturating_sub(WATCHED)..view.next_number();
@@ -72,7 +74,13 @@ impl World {
             |number: &u32| view.listed(*number).is_some_and(|it| it.payee == host.address && !it.judgement.is_final);
         let mut watched =
             BTreeMap::from_iter(numbers.filter(is_open).map(|number| (view.id_of(number), Doubt::default())));
-        let now = HeldDoubts { payments: BTreeMap::new(), evidence_bytes, lattice, has_bundle: device.is_admitting() };
+        let now = HeldDoubts {
+            payments: BTreeMap::new(),
+            evidence_bytes,
+            lattice,
+            has_bundle: device.is_admitting(),
+            had_bundle: held.has_bundle,
+        };
         let earlier = std::mem::replace(held, now).payments;
         watched.extend(&earlier);
         for (send, doubt) in watched {
