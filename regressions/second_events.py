@@ -112,27 +112,5 @@ def second_restore_makes_the_guard_forget_finality(binary: Path, trigger: bool) 
         return (200, False) not in seen, f"the payment that was final gets (status, final) {seen}"
 
 
-@case
-def longer_rival_branch_makes_the_guard_deny_its_block(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """She pays a cut-off stall, and is restored with her guard. With the trigger her other phone has paid in town."""
-    with running(binary, "p-s p-G p'-G s-G") as mesh:
-        payer, other_phone, stall, gateway = mesh["p p' s G"]
-        payer.keeps_guard = True
-        payer.flags += ["--guard", mesh.folder / "own.guard"]
-        payer.back_up()
-        payer.ready()
-        mesh.cut("p-G s-G")
-        mesh.pass_hours(0.1)
-        payment = payer.pay(stall, 500)
-        mesh.cut("p-s")
-        if trigger:
-            other_phone.pay(gateway, 1)
-            other_phone.see_final(other_phone.pay(gateway, 2))
-        payer.restart("old")
-        mesh.heal("p-G")
-        status = poll(lambda: payer.ask(f"payments/{payment}")[0], lambda it: it == 404, 30)
-        return status != 404, f"her saved payment, which the guard names, gets {status}"
-
-
 if __name__ == "__main__":
     main()

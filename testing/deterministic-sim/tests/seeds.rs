@@ -70,6 +70,19 @@ fn replay_open(seed: u64, messages: &[&str]) {
     known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
+/// A doubt ends just after a link has. Its evidence seems to have come earlier, so the check may be wrong.
+#[test]
+fn a_doubt_ends_with_its_evidence_and_not_with_a_link() {
+    replay_open(144115195385857060, &["has dropped its doubt"]);
+    replay_open(144115195385860910, &["has dropped its doubt"]);
+}
+
+/// After a power cut and a flipped bit, a light wallet does not hold its owner's saved payment to herself.
+#[test]
+fn a_flipped_bit_takes_no_own_block_from_a_light_wallet() {
+    replay_open(144115195385861038, &["go before it was settled"]);
+}
+
 /// In these, compaction dropped the carried block that a witness had offered in place of its own.
 /// Directed: `a_witness_that_drops_the_block_after…` in `device/tests/light/offers.rs`.
 #[test]
