@@ -62,9 +62,12 @@ An independent test of the fixes found these. The cases are in `regressions/refu
 
 | Seen | Cause | Fix |
 |---|---|---|
-| A backdated payment that she was told to refuse used up her limit, and could not be written off. | Her receive logged the whole amount though the rejection was only provisional. | The receive logs what it recovered. The history counts the rest once it is final. |
+| A backdated payment that she was told to refuse used up her limit, and could not be written off. | Her receive logged the whole amount though the rejection was only provisional. | It does so only if the rejection is final, or her guard has named the send. |
 | A plain restart made a refused payment a loss. | While the guard named a lost batch, each start logged afresh that all earlier sales might be forgotten. | The wallet log names the sends whose loss it has allowed for. |
 | Lowering her limit turned Risky into "Hand it over". | Any saving of the limit wrote off the sales of unknown size. | It does so only once she has overruled the wait for them. |
+
+Our first cure for the first of those had the history ignore what any receive had recovered, once the rejection was final. A further test found that this overrode her tags,
+and freed her limit while a guarded sale's rejection was provisional. Those cases are in `regressions/served_or_refused.py`.
 
 ## `/v1/changes` was slow to withdraw an acceptance
 **Seen.** Ten seconds after 1,000 provisional payments had become Risky, it had told of 176.

@@ -13,10 +13,11 @@ A second independent test found that those fixes had caused three more.
 
 | Seen | Cause | Fix |
 |---|---|---|
-| A household was paid once both its old and its new account were excluded. | Each exclusion named the other account, and so passed for a duplicate's. | That takes an original that is not excluded itself. |
+| A household was paid once both its old and its new account were excluded. | Each exclusion named the other account, and so passed for a duplicate's. | That takes a line of duplicates that ends in an account which is not excluded. |
 | A paid record was excluded, and the spouse's let in. The programme paid again. | Spouses differ in name and in ID number. | The hold is lifted only if another paid household gives that phone number too. |
 | A duplicate was closed to a senior neighbour, and its original became doubtful. | He was filed under its details. | He is compared under them, and not filed. |
 
+A third test found our first form of two of those too coarse. A chain of two duplicates excluded their original, and a paid namesake lifted the hold (`regressions/served_or_refused.py`).
 Where a village shares one number, a spouse's record still cannot be told from a neighbour's, and the officer's word decides.
 
 **Tests.** `regressions/shared_phones.py`.

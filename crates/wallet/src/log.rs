@@ -27,7 +27,7 @@ pub enum LogEntry {
         signature: Signed,
         /// For a payment, the [`crate::Order::request`].
         request: Option<Hash>,
-        /// For a receive of a send that was already rejected, the cents that it recovered.
+        /// For a receive of a send that was already rejected, the cents that it recovered. If a lost disk may have accepted it, all of them.
         recovered: Option<u64>,
     },
     /// Another device holds a block of hers durably, and so her payments up to it are saved.

@@ -191,18 +191,30 @@ impl Facts {
 
     /// Whether a person has decided that it is paid, or that it is not.
     fn decision(&self, succession: &Succession) -> Option<bool> {
-        for (at, entry) in succession.accounts.iter().enumerate() {
-            let Some(decision) = self.latest_decision(entry) else { continue };
-            // A duplicate that was excluded, and then joined to its original, has the original's status.
-            let joined_since = if decision.is_migrated { &succession.accounts[..at] } else { &succession.accounts };
-            let is_original = |twin: &&Entry| {
-                decision.twins.contains(&twin.address) && self.latest_decision(twin).is_none_or(|it| it.is_paid)
-            };
-            if decision.is_paid || !joined_since.iter().any(is_original) {
-                return Some(decision.is_paid);
+        let joined = self.joined_duplicates(succession);
+        let deciding = succession.accounts.iter().filter(|entry| !joined.contains(&entry.address));
+        deciding.filter_map(|entry| self.latest_decision(entry)).map(|decision| decision.is_paid).next()
+    }
+
+    /// The accounts that were excluded as duplicates, and then joined to their original, whose status they have.
+    /// An original may be such a duplicate itself, but two exclusions that only name each other both stand.
+    fn joined_duplicates<'a>(&self, succession: &Succession<'a>) -> BTreeSet<&'a String> {
+        let exclusion = |entry: &Entry| self.latest_decision(entry).filter(|decision| !decision.is_paid);
+        let mut joined = BTreeSet::new();
+        loop {
+            let known = joined.len();
+            for (at, &entry) in succession.accounts.iter().enumerate() {
+                let Some(decision) = exclusion(entry) else { continue };
+                let joined_since = if decision.is_migrated { &succession.accounts[..at] } else { &succession.accounts };
+                let mut named = joined_since.iter().filter(|twin| decision.twins.contains(&twin.address));
+                if named.any(|twin| exclusion(twin).is_none() || joined.contains(&twin.address)) {
+                    joined.insert(&entry.address);
+                }
+            }
+            if joined.len() == known {
+                return joined;
             }
         }
-        None
     }
 
     /// Whether a person has said that any two of their accounts are two households. A later exclusion may have other reasons,
@@ -454,11 +466,13 @@ impl Judging<'_> {
         if self.statuses[at] == Status::Ok {
             originals.insert(at);
             // Spouses differ in name and ID number too. But a phone number that two paid households give joins nobody.
-            let shares_number = twins.iter().any(|&(twin, _)| self.statuses[twin] == Status::Ok);
-            for &(twin, _) in twins {
+            let is_shared =
+                |likeness| twins.iter().any(|&(twin, by)| by == likeness && self.statuses[twin] == Status::Ok);
+            for &(twin, likeness) in twins {
                 // A person has let it be paid beside that twin, but may have meant in its place.
                 if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful)
-                    && !(shares_number && are_strangers(self.successions[at].latest(), self.successions[twin].latest()))
+                    && !(is_shared(likeness)
+                        && are_strangers(self.successions[at].latest(), self.successions[twin].latest()))
                 {
                     note(at, twin);
                 }

@@ -89,8 +89,6 @@ pub(crate) fn observe(
     if entry.direction != Direction::In {
         return observation;
     }
-    // A cheat can backdate any number of provisional losers.
-    let may_be_served = is_rejected && is_final && owner.may_have_forgotten(view, &payment);
     match claimed_at {
         Some(seq) => {
             // A batch is in order of payer, which would shuffle a day's sales.
@@ -100,7 +98,7 @@ pub(crate) fn observe(
             // Nearly every payment is fully relied on after its first review, and its id is then not worked out again.
             if entry.relied_on < entry.cents {
                 let send = view.id_of(number);
-                let mut relied_on = owner.recovered_when_claimed(&send).filter(|_| !may_be_served);
+                let mut relied_on = owner.recovered_when_claimed(&send);
                 // That record may have been lost with a disk.
                 if relied_on.is_none() && verdict != Verdict::Applied {
                     relied_on = view.most_ever_moved(&send);
@@ -108,7 +106,7 @@ pub(crate) fn observe(
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
-        None if may_be_served => {
+        None if is_rejected && owner.may_have_served(view, &view.id_of(number), &payment) => {
             observation.is_due = moved > 0 && owner.is_due(&view.id_of(number));
             observation.relied_on = owing.owed.saturating_add(owing.repaid).saturating_add(moved);
         }

@@ -42,10 +42,12 @@ impl Owner {
         self.claims.waits.has_road()
     }
 
-    /// Whether a lost disk may have accepted this payment. No receive need show that she has handed over goods for it.
-    pub(crate) fn may_have_forgotten(&self, view: &dyn View, payment: &Payment) -> bool {
+    /// Whether a lost disk may have accepted this rejected payment. No receive need show that she has handed over goods for it.
+    pub(crate) fn may_have_served(&self, view: &dyn View, send: &BlockId, payment: &Payment) -> bool {
         let earliest = super::day_of(view, payment).map(Day::start).or(payment.minute);
-        earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none()
+        let is_earlier = earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none();
+        // A cheat can backdate any number of provisional losers.
+        self.lost_batches.contains(send) || is_earlier && payment.shown().is_final
     }
 
     /// She is claiming this send. Some checks spare a claimed payment, but her own claim is no evidence for it.

@@ -14,7 +14,7 @@ mod sales;
 mod signing;
 mod tally;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
@@ -77,6 +77,8 @@ pub struct Owner {
     ledger_head: Option<BlockId>,
     /// See [`LogEntry::SalesForgotten`].
     forgotten_before: u32,
+    /// See [`LogEntry::BatchLost`].
+    lost_batches: BTreeSet<BlockId>,
     history: History,
 }
 
@@ -119,6 +121,7 @@ impl Owner {
             reviewed_head: None,
             ledger_head: None,
             forgotten_before: 0,
+            lost_batches: BTreeSet::new(),
             history: History::default(),
         };
         for entry in entries {
@@ -210,7 +213,7 @@ impl Owner {
             LogEntry::Nearby(nearby) => self.claims.waits.record(nearby),
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
             LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
-            LogEntry::BatchLost(_) => {}
+            LogEntry::BatchLost(send) => _ = self.lost_batches.insert(send),
             LogEntry::Batched(send) => {
                 self.batching.accepted.insert(send);
                 self.own_claims.note(&send);

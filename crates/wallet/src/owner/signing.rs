@@ -132,8 +132,14 @@ impl Owner {
     }
 
     pub(super) fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
-        let judgement = view.payment(&source)?.shown();
-        let recovered = if judgement.verdict == Verdict::Applied { None } else { Some(judgement.moved) };
+        let payment = view.payment(&source)?;
+        let recovered = if payment.shown().verdict == Verdict::Applied {
+            None
+        } else if self.may_have_served(view, &source, &payment) {
+            Some(payment.amount.cents())
+        } else {
+            Some(payment.shown().moved)
+        };
         Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))
     }
 

@@ -1,0 +1,167 @@
+#!/usr/bin/env python3
+"""Which rejected sales a restored stall counts as lost, and which excluded records the register counts as joined."""
+
+import time
+from pathlib import Path
+
+from agency_cases import close, pay_register
+from decisions import clear_different_names, doubts, register
+from earlier_sales import buy
+from exclusions import decide, status
+from rigs.cases import CASES, case, main
+from rigs.programme import Programme
+from rigs.sales import till
+from rigs.waiting import need, poll
+from rigs.world import GRANT, Mesh, has, running, settled, told
+from shared_phones import PHONE, read_list
+
+CASES.clear()  # those of the files above
+
+
+def market(name: str) -> str:
+    return f"p-m m-{name} p-G m-G {name}-G p'-G h-m h-{name}"
+
+
+def lose_batched_sale(mesh: Mesh, name: str, is_final: bool) -> str:
+    """A cut-off stall serves 90.00, all but a cent of which a cheat has also spent in town. She is restored with her
+    guard, and claims that cent. Unless `is_final`, the gateway has lost its uplink before it hears of the sale."""
+    cheat, copy, customer, stall, honest, gateway = mesh[f"p p' m {name} h G"]
+    stall.keeps_guard = True
+    stall.back_up()
+    stall.ready()
+    mesh.cut(f"p-G m-G {name}-G")
+    mesh.pass_hours(26)
+    need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
+    customer.pay(honest, 1)  # the first send after a start has the exact minute
+    cheat.pay(customer, 8999)
+    has(customer, 9000)
+    sale = buy(customer, stall, "rice", 9000)
+    need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
+    copy.see_final(copy.pay(gateway, GRANT))
+    copy.kill()
+    stall.kill()
+    if not is_final:
+        mesh.cut("G-L")
+    mesh.heal(f"p-G m-G {name}-G")
+    need(lambda: gateway.payment(sale).get("verdict") == "unfunded", "rejection")
+    if is_final:
+        gateway.see_final(sale)
+    stall.restart("old")
+    stall.ready()
+    need(lambda: stall.entry(sale).get("claimed"), "claim")
+    return sale
+
+
+def sell_again(mesh: Mesh, name: str, sale: str) -> tuple[bool, str]:
+    stall, honest = mesh[f"{name} h"]
+    need(stall.money, "balance")
+    mesh.cut("G-L")
+    mesh.pass_hours(0.1)
+    payment = honest.pay(stall, 9000)
+    mesh.pass_hours(0.1)
+    later = stall.advice(payment)
+    seen = f"the first sale is {told(stall.entry(sale))}, `lost` is {stall.money().get('lost')}"
+    return later["advice"] != "accept", f"{seen}, and another 90.00 gets {told(later)}"
+
+
+@case
+def provisional_loss_of_a_guarded_sale_frees_the_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger the rejection of the sale that her guard names is not final yet. Her limit is 100.00."""
+    with running(binary, market("fs"), grants={"m": 2}) as mesh:
+        return sell_again(mesh, "fs", lose_batched_sale(mesh, "fs", is_final=not trigger))
+
+
+@case
+def provisional_loss_frees_a_light_stalls_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
+    with running(binary, market("s"), grants={"m": 2}) as mesh:
+        return sell_again(mesh, "s", lose_batched_sale(mesh, "s", is_final=not trigger))
+
+
+@case
+def change_to_a_light_wallet_forgets_the_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """That loss is final and counted. She restarts on her own folder, with the trigger with `--light`."""
+    with running(binary, market("fs"), grants={"m": 2}) as mesh:
+        sale, stall = lose_batched_sale(mesh, "fs", is_final=True), mesh.nodes["fs"]
+        need(lambda: stall.money().get("lost") == 8999, "loss")
+        settled(stall)
+        stall.stop()
+        stall.flags += ["--light"] if trigger else []
+        stall.start()
+        stall.ready()
+        return sell_again(mesh, "fs", sale)
+
+
+@case
+def lost_disk_makes_a_tagged_refusal_a_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """She is told to refuse 150.00, and claims the 10.00 that it moved. With the trigger she then loses her disk,
+    among the neighbours that have her tag."""
+    with running(binary, "p-m m-s p-G m-G s-G p'-G h-G h-s", grants={"m": 1000}) as mesh:
+        cheat, copy, customer, stall, honest, gateway = mesh["p p' m s h G"]
+        mesh.cut("p-G m-G m-s")
+        mesh.pass_hours(1)
+        loser = cheat.pay(customer, 14_000)
+        poll(lambda: customer.entry(loser))
+        customer.ask(f"history/{loser}/claim", method="POST")
+        has(customer, 15_000)
+        customer.call("request/read", {"text": stall.call("request?key=rice&amount=15000")["text"]})
+        sale = customer.pay(stall, 15_000)
+        copy.see_final(copy.pay(gateway, GRANT))
+        copy.kill()
+        mesh.heal("m-G p-G")
+        stall.see_final(sale)
+        need(lambda: stall.entry(sale).get("claimed"), "claim")
+        settled(stall)
+        assert stall.money()["lost"] == 0
+        mesh.pass_hours(0.1)
+        time.sleep(5)
+        stall.restart("empty" if trigger else None)
+        stall.ready()
+        need(stall.money, "balance")
+        stall.see_final(sale)
+        time.sleep(10)
+        mesh.cut("G-L")
+        mesh.pass_hours(0.1)
+        later = stall.advice(honest.pay(stall, 100))
+        return later["advice"] == "accept", f"`lost` is {stall.money()['lost']}; an honest 1.00 gets {told(later)}"
+
+
+@case
+def closing_two_duplicates_excludes_their_original(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal enrols at home, and twice in a camp. Both duplicates are excluded, and each is closed to the record before
+    it. With the trigger she had no ID card the third time."""
+    with Programme(binary) as office:
+        records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
+        for name, place, number in [*records, ("third", "Camp", "" if trigger else "333444")]:
+            register(office, name, name="Amal Said", place=place, id_number=number)
+            read_list(office, name)
+        decide(office, "second", False)
+        decide(office, "third", False)
+        close(office, "third", "second")
+        close(office, "second", "first")
+        register(office, "bilal")
+        read_list(office, "bilal")
+        asked, paid = doubts(office), pay_register(office, "June")
+        return paid == 10_000, f"she is {status(office, 'first')}, the page asks about {asked}, and two got {paid}"
+
+
+@case
+def a_namesake_lets_the_spouses_record_be_paid_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Bilal is paid, and his wife's record is let in in place of his. Nobody else gives their phone number. With the
+    trigger a paid neighbour with no ID card has her name."""
+    with Programme(binary) as office:
+        register(office, "other", name="Amal Said" if trigger else "Chidi Obi", place="Ford")
+        register(office, "bilal", id_number="111222", phone=PHONE)
+        read_list(office, "other", "bilal")
+        assert pay_register(office, "May food") == 10_000
+        register(office, "amal", name="Amal Said", place="Ford", id_number="333444", phone=PHONE)
+        read_list(office, "amal")
+        shown = doubts(office)
+        decide(office, "bilal", False)
+        decide(office, "amal", True)
+        shown += clear_different_names(office)
+        paid = pay_register(office, "May food")
+        return paid == 10_000, f"the page showed {shown}, and one programme has paid two households {paid}"
+
+
+if __name__ == "__main__":
+    main()
