@@ -64,7 +64,7 @@ An independent test of the fixes found these. The cases are in `regressions/refu
 |---|---|---|
 | A backdated payment that she was told to refuse used up her limit, and could not be written off. | Her receive logged the whole amount though the rejection was only provisional. | It does so only if the rejection is final, or her guard has named the send. |
 | A plain restart made a refused payment a loss. | While the guard named a lost batch, each start logged afresh that all earlier sales might be forgotten. | The wallet log names the sends whose loss it has allowed for. |
-| Lowering her limit turned Risky into "Hand it over". | Any saving of the limit wrote off the sales of unknown size. | It does so only once she has overruled the wait for them. |
+| Lowering her limit turned Risky into "Hand it over". | Any saving of the limit wrote off the sales of unknown size. | It does so only once she has overruled the wait for them. The control of `asking_for_her_balance…` had required the fault, and now overrules too. |
 
 Our first cure for the first of those had the history ignore what any receive had recovered, once the rejection was final. A further test found that this overrode her tags,
 and freed her limit while a guarded sale's rejection was provisional. Those cases are in `regressions/served_or_refused.py`.

@@ -40,14 +40,14 @@ def sell_and_restore(mesh: Mesh, name: str, is_batched: bool) -> str:
 @case
 def asking_for_her_balance_frees_the_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The guard has given back her receive of 90.00, and its send is away. Her limit is 100.00. With the trigger she
-    ends the wait for her balance. Saving her limit again writes that sale off."""
+    ends the wait for her balance before the next sale, and else after it. Saving her limit writes the first off."""
     with running(binary, "p-s h-s h-p s-G") as mesh:
         stall, other = mesh["s h"]
         sell_and_restore(mesh, "s", is_batched=False)
         need(lambda: (stall.call("wallet") or {}).get("can_overrule"), "offer to overrule")
-        if trigger:
-            assert stall.ask("wallet/overrule", {"confirm": True, "wait": "income"})[0] == 200
-        entry = stall.advice(buy(other, stall, "oil", 9000))
+        entry = None if trigger else stall.advice(buy(other, stall, "oil", 9000))
+        assert stall.ask("wallet/overrule", {"confirm": True, "wait": "income"})[0] == 200
+        entry = entry or stall.advice(buy(other, stall, "oil", 9000))
         assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
         need(lambda: stall.entry(entry["id"])["advice"] == "accept", "acceptance after the write-off")
         return entry["advice"] != "accept", f"a second 90.00 gets {told(entry)}"
