@@ -10,7 +10,7 @@ It found [that a new link ended a doubt](second-link.md). In these seeds the che
 | 58, 863 | A payment was final in the lattice and provisional in the stand-in, or the other way round, when the owner went over from one to the other. Finality ends every doubt but `maybe-claimed`. |
 | 1000000110, 1000000160 | A payment that is dated by the day is `maybe-claimed` only until this run offers that day. The simulation shortens the 24 hours before that to seconds. |
 
-Seeds 271090388 and 144115195385860219 failed it since a bundle's disputes end one flush after it has gone in. The check now allows that one flush. Nobody else has read that change.
+Seeds 271090388 and 144115195385860219 failed it since a bundle's disputes end one flush after it has gone in. The check now lets a dispute end in that flush. A second reader had found our first allowance, of any doubt after any job, too wide.
 
 **Planted bugs.** Seed 1161 catches `restart-forgets-disputes`. `restart-forgets-doubts` was **not caught** by seeds 0 to 2,999, nor by 400 from 1,500,000,000, so only directed tests guard the doubts in the wallet log.
 

@@ -70,11 +70,12 @@ fn replay_open(seed: u64, messages: &[&str]) {
     known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
-/// A doubt ends just after a link has. Its evidence seems to have come earlier, so the check may be wrong.
+/// In the first three a doubt ends just after a link has. Its evidence may have come earlier, so the check may be wrong.
 #[test]
 fn a_doubt_ends_with_its_evidence_and_not_with_a_link() {
-    replay_open(144115195385857060, &["has dropped its doubt"]);
-    replay_open(144115195385860910, &["has dropped its doubt"]);
+    for seed in [144115195385857060, 144115195385860910, 2305843016523699019, 7310006104, 7310006191] {
+        replay_open(seed, &["has dropped its doubt"]);
+    }
 }
 
 /// After a power cut and a flipped bit, a light wallet does not hold its owner's saved payment to herself.

@@ -24,8 +24,8 @@ pub struct HeldDoubts {
     lattice: (u32, u64),
     /// Whether it has worked on a bundle since.
     pub has_bundle: bool,
-    /// Whether it had before that flush. A bundle's disputes end one flush after it has gone in.
-    had_bundle: bool,
+    /// Whether a bundle went in with that flush. Its disputes end in the next.
+    has_admitted: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,9 +34,14 @@ struct Doubt {
     is_shown: bool,
     /// Whether it is that she may have handed over goods for this payment before, which finality does not answer.
     is_of_earlier_sale: bool,
+    is_dispute: bool,
 }
 
 impl HeldDoubts {
+    fn end_admitted_disputes(&mut self) {
+        self.payments.retain(|_, doubt| !(doubt.is_dispute && self.has_admitted));
+    }
+
     pub fn note_shown(&mut self) {
         self.payments.values_mut().for_each(|doubt| doubt.is_shown = true);
     }
@@ -55,8 +60,9 @@ impl World {
         if held.evidence_bytes != evidence_bytes || held.has_bundle {
             held.payments.clear();
         }
+        held.end_admitted_disputes();
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
-        (held.evidence_bytes, held.had_bundle) = (0, false);
+        (held.evidence_bytes, held.has_admitted) = (0, false);
     }
 
     /// Call it after every flush.
@@ -66,9 +72,10 @@ impl World {
         let (Some(owner), Some(view)) = (device.owner(), device.view()) else { return Ok(()) };
         let lattice = device.lattice_if_full().map_or((0, 0), |it| (it.len(), it.last_checkpoint().0));
         let has_grown = lattice.0 > held.lattice.0 || lattice.1 > held.lattice.1;
-        let has_evidence = held.evidence_bytes != evidence_bytes || has_grown || held.has_bundle || held.had_bundle;
+        let has_evidence = held.evidence_bytes != evidence_bytes || has_grown || held.has_bundle;
         let is_written = !device.is_storage_full() && owner.unlogged_for_advice().is_empty();
 
+        held.end_admitted_disputes();
         let numbers = view.next_number().saturating_sub(WATCHED)..view.next_number();
         let is_open =
             |number: &u32| view.listed(*number).is_some_and(|it| it.payee == host.address && !it.judgement.is_final);
@@ -79,7 +86,7 @@ impl World {
             evidence_bytes,
             lattice,
             has_bundle: device.is_admitting(),
-            had_bundle: held.has_bundle,
+            has_admitted: held.has_bundle && has_grown,
         };
         let earlier = std::mem::replace(held, now).payments;
         watched.extend(&earlier);
@@ -103,7 +110,9 @@ impl World {
             let awaits_chain = trace.check == Check::MaybeClaimed && device.has_stand_in();
             if was_doubted || is_doubted && is_written && !awaits_chain {
                 self.coverage.note_if(!earlier.contains_key(&send), Event::Doubted);
-                held.payments.insert(send, Doubt { is_of_earlier_sale: trace.check == Check::MaybeClaimed, ..doubt });
+                let is_dispute = trace.funds.origin == Origin::Disputed;
+                let is_of_earlier_sale = trace.check == Check::MaybeClaimed;
+                held.payments.insert(send, Doubt { is_of_earlier_sale, is_dispute, ..doubt });
             }
         }
         Ok(())
