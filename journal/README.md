@@ -353,6 +353,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [What was found beside the fixes](finds-beside-the-fixes.md) |
 | | [Three finds beside the cheat's hour, the notaries and closed relays](beside-the-ledger.md) |
 | | [The promises at 3118440a](promise-check-12.md) |
+| | [The promises and the large runs after the last fixes](promise-check-13.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |
