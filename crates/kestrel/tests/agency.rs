@@ -314,7 +314,7 @@ fn a_cap_holds_over_all_runs_and_a_lost_disk_and_only_an_approval_pays_more() {
     let [winner, first, second] = [0, 1, 2].map(|index| case["branches"][index]["id"].as_str().unwrap());
     machine.refuses(&format!("{COMPENSATE} --approve {winner}"), "not known here as a rejected payment");
     let approve = format!("{COMPENSATE} --approve {first} --approve {second}");
-    machine.refuses(&approve.replace("5000", "1799"), "--budget 1800");
+    machine.refuses(&approve.replace("--budget 5000", "--budget 1799"), "--budget 1800");
     assert!(machine.run(&approve).contains("Made 1 payments"), "account 3 has had all that it lost");
     assert!(machine.run(&approve).contains("Made 0 payments"));
     machine.refuses(&COMPENSATE.replace("net/all", "net/ledger"), "only the agency");
