@@ -7,7 +7,9 @@ If only the paid account's list came again, the books seemed whole, and the othe
 A programme that has relied on the register, and whose round the books lack, now holds a file back while any of its accounts is unregistered.
 `same_file_pays_a_duplicate_after_lost_books` and `so_does_it_after_only_the_paid_accounts_list` each choose their list by who was paid.
 
-## Open
+## Open at first
+These have since been fixed, and the weakened assertion below is restored. [The index](README.md) has their entries.
+
 An independent test of the fixes to the books, the notaries and closed relays found these. Its causes were read. The cases are in `regressions/beside_the_fixes.py`.
 
 | Seen | Cause |

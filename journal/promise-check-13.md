@@ -1,5 +1,18 @@
 # The promises and the large runs after the last fixes
 
+## The promises
+An independent test of the core wrote a load and a checker, in which no lie was planted. We ran them again at 7084c373, and after the last fix at 945d0a1b.
+Each time that was three records of its own and one of `bench/history.py`, of 130 s each and with about 2,000 payments in all. They had kills, pauses, cuts, double spends, old, empty and full disks, and faults of the ledger and its notaries. All settled.
+
+| Result | Promises |
+|---|---|
+| Broke after a lost guard, which is known | P16, P98 |
+| **Broke once, at 945d0a1b, and is not traced** | P47: in the end, a cheat's second phone did not list one `unfunded` payment to him. |
+| Held wherever else they were judged | P1 to P5, P7 to P11, P15, P16, P18 to P40, P44 to P50, P53, P54, P59, P67, P75, P84, P85, P89, P90, P98, P110 to P113, P130, P143, P160 to P162, P164, P206, P213, P214, P225 |
+| Not exercised, or not shown to be | All others, among them those of the books, the pages, upgrades, stand-ins, liars and scale. |
+
+`bench/travel.py` accepted all 425 sales at 945d0a1b, 288 of them cut off, on seeds 318559, 909758 and 1000341.
+
 ## Large runs
 All are release builds, and shared the machine with other work. Earlier runs of the first two are [with the fix that they led to](payees-behind-a-crowd.md).
 
