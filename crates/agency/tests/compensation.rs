@@ -312,23 +312,32 @@ fn upgrade(town: &mut Town) {
     town.lattice.set_write_off(WriteOff::of(&town.lattice));
 }
 
-/// Bad money goes from hand to hand, and also in circles. Account 7 is cut off, and the earlier version pays the others what they kept.
+/// Bad money goes from hand to hand, and also in circles. Account 7 is cut off. Returns what each account believes that it has.
+fn pass_bad_money_on(seed: u64, has_grants: bool) -> (Town, [u64; 8]) {
+    let (mut town, mut random) = (Town::new(&[100, 0, 3, 0, 0, 0, 0]), ChaCha8Rng::seed_from_u64(seed));
+    spend_for_good(&mut town, CHEAT, 2, 100);
+    town.pay(CHEAT, 3, 60);
+    town.pay(CHEAT, 4, 40);
+    let mut believed = [0, 0, 100, 63, 40, 0, 0, 0];
+    for _ in 0..12 {
+        let (payer, payee) = (random.random_range(3..7), random.random_range(3..8));
+        let cents = random.random_range(0..=believed[payer]);
+        if cents > 0 && payer != payee {
+            _ = if payee == 7 { town.send(payer, payee, cents) } else { town.pay(payer, payee, cents) };
+            (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
+        } else if has_grants {
+            town.pay(AGENCY, payer, 5);
+            believed[payer] += 5;
+        }
+    }
+    (town, believed)
+}
+
+/// The earlier version pays all but account 7 what they kept.
 #[test]
 fn what_an_earlier_version_set_aside_is_paid_once() {
     for seed in 0..200 {
-        let (mut town, mut random) = (Town::new(&[100, 0, 3, 0, 0, 0, 0]), ChaCha8Rng::seed_from_u64(seed));
-        spend_for_good(&mut town, CHEAT, 2, 100);
-        town.pay(CHEAT, 3, 60);
-        town.pay(CHEAT, 4, 40);
-        let mut believed = [0, 0, 100, 63, 40, 0, 0, 0];
-        for _ in 0..12 {
-            let (payer, payee) = (random.random_range(3..7), random.random_range(3..8));
-            let cents = random.random_range(0..=believed[payer]);
-            if cents > 0 && payer != payee {
-                _ = if payee == 7 { town.send(payer, payee, cents) } else { town.pay(payer, payee, cents) };
-                (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
-            }
-        }
+        let (mut town, believed) = pass_bad_money_on(seed, false);
         town.anchor();
         let mut paid = 0;
         for victim in [3, 4, 5, 6] {

@@ -92,22 +92,7 @@ fn a_forfeit_after_the_last_export_is_paid_once() {
 #[test]
 fn everybody_is_paid_once_if_a_person_reinstates_all_that_is_listed() {
     for seed in 0..100 {
-        let (mut town, mut random) = (Town::new(&[100, 0, 3, 0, 0, 0, 0]), ChaCha8Rng::seed_from_u64(seed));
-        spend_for_good(&mut town, CHEAT, 2, 100);
-        town.pay(CHEAT, 3, 60);
-        town.pay(CHEAT, 4, 40);
-        let mut believed = [0, 0, 100, 63, 40, 0, 0, 0];
-        for _ in 0..12 {
-            let (payer, payee) = (random.random_range(3..7), random.random_range(3..8));
-            let cents = random.random_range(0..=believed[payer]);
-            if cents > 0 && payer != payee {
-                _ = if payee == 7 { town.send(payer, payee, cents) } else { town.pay(payer, payee, cents) };
-                (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
-            } else {
-                town.pay(AGENCY, payer, 5);
-                believed[payer] += 5;
-            }
-        }
+        let (mut town, believed) = pass_bad_money_on(seed, true);
         upgrade(&mut town);
         let all = WrittenOff::all(&town.lattice, &LossSearch::whole(&town.lattice).rejected);
         if !all.is_empty() {
