@@ -18,7 +18,7 @@ A second independent test found that those fixes had caused three more.
 | A duplicate was closed to a senior neighbour, and its original became doubtful. | He was filed under its details. | He is compared under them, and not filed. |
 
 A third test found our first form of two of those too coarse. A chain of two duplicates excluded their original, and a paid namesake lifted the hold (`regressions/served_or_refused.py`).
-Where a village shares one number, a spouse's record still cannot be told from a neighbour's, and the officer's word decides.
+Where a village shares one number, a spouse's record still cannot be told from a neighbour's, so [the hold is no longer lifted](spouse-on-a-shared-number.md).
 
 **Tests.** `regressions/shared_phones.py`.
 

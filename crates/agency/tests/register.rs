@@ -12,7 +12,13 @@ use crate::books::{address, household, refusal};
 
 fn list(kiosk: u8, records: impl IntoIterator<Item = (u8, Details)>) -> KioskList {
     let record = |(account, details)| Registration { address: address(account), time: u64::from(account), details };
-    KioskList { kiosk: address(kiosk), time: 0, ends: None, registrations: records.into_iter().map(record).collect() }
+    KioskList {
+        kiosk: address(kiosk),
+        time: 0,
+        ends: None,
+        damaged: 0,
+        registrations: records.into_iter().map(record).collect(),
+    }
 }
 
 #[test]

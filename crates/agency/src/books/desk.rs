@@ -3,6 +3,8 @@
 //! Details are encrypted to the agency as they are typed, so a kiosk that is stolen gives away no names. The whole record goes
 //! to the agency as one signed file, by any means. It can be sent as often as one likes.
 
+use std::collections::BTreeMap;
+
 use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
 use kestrel_wallet::Identity;
 use rayon::prelude::*;
@@ -66,6 +68,8 @@ pub struct KioskList {
     pub ends: Option<u64>,
     /// In the order of their enrolment.
     pub registrations: Vec<Registration>,
+    /// How many more records it has that do not decrypt. The signature shows that they were damaged at the kiosk.
+    pub damaged: usize,
 }
 
 impl Books {
@@ -119,11 +123,19 @@ impl Books {
     pub fn kiosk_list(&self, network: &Network, kiosk: &Identity, time: u64) -> Result<Vec<u8>> {
         let enrolment = kiosk.enrolment.clone().filter(|_| kiosk.is_registrar(network));
         let enrolment = enrolment.ok_or(Error::Refused("not-a-kiosk", "this node is not a kiosk"))?;
-        let rows = self.list("SELECT id, sealed FROM enrolments WHERE sealed IS NOT NULL ORDER BY id", [], |row| {
-            <(u64, Vec<u8>)>::try_from(row)
-        })?;
-        self.set("sent", &rows.last().map_or(0, |(id, _)| *id).to_string())?;
-        let list = SignedList { kiosk: enrolment, time, records: rows.into_iter().map(|(_, sealed)| sealed).collect() };
+        let read = |source: &str| {
+            let query = format!("SELECT id, sealed FROM enrolments {source} WHERE sealed IS NOT NULL");
+            self.list(&query, [], |row| <(u64, Vec<u8>)>::try_from(row)).map(BTreeMap::from_iter)
+        };
+        let (rows, mut copies) = (read("NOT INDEXED")?, read("INDEXED BY copy_of_enrolments").unwrap_or_default());
+        self.set("sent", &rows.last_key_value().map_or(0, |(id, _)| *id).to_string())?;
+        let mut records = Vec::new();
+        for (id, sealed) in rows {
+            // If a record's two copies differ, only the agency's key can tell which is sound.
+            records.extend(copies.remove(&id).filter(|copy| *copy != sealed));
+            records.push(sealed);
+        }
+        let list = SignedList { kiosk: enrolment, time, records };
         let mut file = postcard::to_extend(&list, MAGIC.to_vec()).expect("plain data always serialises");
         file.extend(kiosk.key.sign(Domain::Books, &sealing::subject(network, &file[..])?).0);
         Ok(file)
@@ -144,13 +156,16 @@ impl KioskList {
         }
         let open = |sealed: &Vec<u8>| {
             let mut record = Vec::new();
-            sealing::open(network, agency, RECORD, &sealed[..], &mut record)?;
+            sealing::open(network, agency, RECORD, &sealed[..], &mut record).ok()?;
+            Some(record)
+        };
+        let parse = |record: Vec<u8>| {
             let registration: Registration = postcard::from_bytes(&record).map_err(|_| UNREADABLE)?;
             Ok(Registration { details: registration.details.checked()?, ..registration })
         };
-        let registrations = records.par_iter().map(open).collect::<Result<_>>()?;
+        let registrations = records.par_iter().filter_map(open).map(parse).collect::<Result<Vec<_>>>()?;
         let ends = kiosk.registrar.and_then(|certificate| certificate.terms).map(|terms| u64::from(terms.ends) * 60);
-        Ok(Self { kiosk: kiosk.key.address(), time, ends, registrations })
+        Ok(Self { kiosk: kiosk.key.address(), time, ends, damaged: records.len() - registrations.len(), registrations })
     }
 }
 

@@ -6,7 +6,7 @@
 use kestrel_lattice::debts::MOST_HEIRS;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::likeness::Likeness;
+use super::likeness::{Likeness, Phrase};
 use super::{Correction, Details, Error, Result, spelling};
 
 pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone, is_backdated";
@@ -108,6 +108,7 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
             stall.details.members = old.details.members;
             Some(Entry { is_inherited: true, ..stall })
         }
+        (Some((own, _)), Some(old)) => Some(with_corrections_of(db, own, &old)?),
         (own, _) => own.map(|(own, _)| own),
     };
     let mut corrections = db.prepare_cached(
@@ -119,6 +120,31 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
         Correction { name, id_number, phone, place, members, bank: None, lost_phone }.apply_to(&mut entry.details);
     }
     Ok(entry)
+}
+
+/// A household that tells a kiosk again what the agency has corrected on its earlier phone keeps the correction.
+/// Only the members and the place decide what is paid. It is still compared under the earlier phone's other details.
+fn with_corrections_of(db: &Connection, mut heir: Entry, old: &Entry) -> Result<Entry> {
+    let Some((Entry { details: said, .. }, _)) = first_record(db, &old.address)? else { return Ok(heir) };
+    let likeness = Likeness::of(&heir.details);
+    let is_same = |details: &Details| {
+        let other = Likeness::of(details);
+        match likeness.closeness(&other) {
+            [has_name, has_id_number, _] if heir.details.lost_phone => has_name || has_id_number,
+            // A stall's owner may close it to her household's phone.
+            [has_name, ..] => has_name && !likeness.contradicts(&other) && old.details.members > 0,
+        }
+    };
+    if !is_same(&said) && !is_same(&old.details) {
+        return Ok(heir);
+    }
+    if heir.details.members == said.members {
+        heir.details.members = old.details.members;
+    }
+    if said.place != old.details.place && Phrase::of(&heir.details.place).matches(&Phrase::of(&said.place)) {
+        heir.details.place.clone_from(&old.details.place);
+    }
+    Ok(heir)
 }
 
 /// With its rank.

@@ -67,9 +67,10 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/6-transfers.sql"),
     include_str!("schema/7-checks.sql"),
     include_str!("schema/8-approvals.sql"),
+    include_str!("schema/9-held-sums.sql"),
 ];
-/// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever `spelling` or `likeness` changes.
-const INDEXED_SINCE: usize = 5;
+/// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
+const INDEXED_SINCE: usize = 9;
 /// In bytes.
 const SMALLEST_PAGE: u64 = 512;
 /// A write waits this long for another to end. Reads never wait.

@@ -21,6 +21,8 @@ pub struct Imported {
     pub doubtful: usize,
     /// The accounts that had a record already.
     pub known: usize,
+    /// The records that were damaged at the kiosk, and are left out. The list may have a sound copy of each too.
+    pub damaged: usize,
 }
 
 /// Where a record comes from. See `records` in the schema.
@@ -35,7 +37,8 @@ impl Books {
     /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
     pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
         let before = self.statuses()?;
-        let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
+        let (db, kiosk) = (self.db.transaction()?, list.kiosk.to_string());
+        let mut imported = Imported { damaged: list.damaged, ..Imported::default() };
         let latest = "SELECT coalesce(max(time), 0) FROM records WHERE kiosk = ? AND NOT is_doubted";
         let (latest, mut time) = (db.query_row(latest, [&kiosk], |row| row.get::<_, u64>(0))?, 0);
         for (position, registration) in (0..).zip(&list.registrations) {
@@ -105,7 +108,7 @@ impl Books {
     /// The same, but one to pay is refused unless its twin is still the one that was `shown`, which is empty for none.
     pub fn decide_as_shown(&self, address: &Address, is_paid: bool, shown: Option<&str>, time: u64) -> Result<()> {
         let household = self.household(address)?.filter(|it| it.status != Status::Replaced).ok_or(UNKNOWN)?;
-        let twins = if is_paid {
+        let mut twins = if is_paid {
             household.twin.unwrap_or_default()
         } else {
             self.statuses()?.twins_of(&household.address).join(" ")
@@ -115,6 +118,9 @@ impl Books {
                 "twin-changed",
                 "that household now looks like another one: compare them first",
             ));
+        }
+        if is_paid && household.status == Status::Excluded {
+            twins = format!("{twins} {}", household.address);
         }
         self.db.execute(
             "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",

@@ -126,12 +126,15 @@ impl Books {
         let round: u64 = db.query_row(
             "INSERT INTO rounds (series, programme, file_hash, time, confirmed, row_count, cents)
              VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
-             ON CONFLICT DO UPDATE SET confirmed = iif(?5 = '', confirmed, ?5) RETURNING id",
+             ON CONFLICT DO UPDATE SET confirmed = iif(?5 = '', confirmed, ?5), cents = max(cents, ?7) RETURNING id",
             params![programme.series().0, programme.text(), file_hash, time, confirmed, rows.len(), cents],
             |row| row.get(0),
         )?;
+        // A row that could not be read before may be sound now, since the books' currency has changed.
         let mut upsert = db.prepare(
-            "INSERT INTO round_rows VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE SET fault = ?6 WHERE fault IS NOT ?6",
+            "INSERT INTO round_rows VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE
+             SET address = coalesce(?3, address), cents = coalesce(?4, cents), reference = iif(?3 IS NULL, reference, ?5), fault = ?6
+             WHERE fault IS NOT ?6 OR address IS NULL",
         )?;
         for RoundRow { line, grant, reference, fault } in rows {
             let (address, cents) = grant.map(|(address, amount)| (address.0, amount.cents())).unzip();

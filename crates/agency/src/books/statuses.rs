@@ -30,7 +30,7 @@ pub(super) struct Facts {
 
 pub(super) struct Decision {
     pub is_paid: bool,
-    /// The accounts that its account was known to look like.
+    /// The accounts that its account was known to look like. One that reverses an exclusion names its own account too.
     pub twins: Vec<String>,
     /// It is the status that version 4 had stored, in view of all the closings until then.
     pub is_migrated: bool,
@@ -189,32 +189,51 @@ impl Facts {
         succession.accounts.iter().filter_map(|entry| self.decisions.get(&entry.address)).flatten()
     }
 
-    /// Whether a person has decided that it is paid, or that it is not.
+    /// Whether a person has decided that it is paid, or that it is not. Telling a later account from another household
+    /// ends no exclusion of an earlier one.
     fn decision(&self, succession: &Succession) -> Option<bool> {
-        let joined = self.joined_duplicates(succession);
-        let deciding = succession.accounts.iter().filter(|entry| !joined.contains(&entry.address));
-        deciding.filter_map(|entry| self.latest_decision(entry)).map(|decision| decision.is_paid).next()
-    }
-
-    /// The accounts that were excluded as duplicates, and then joined to their original, whose status they have.
-    /// An original may be such a duplicate itself, but two exclusions that only name each other both stand.
-    fn joined_duplicates<'a>(&self, succession: &Succession<'a>) -> BTreeSet<&'a String> {
-        let exclusion = |entry: &Entry| self.latest_decision(entry).filter(|decision| !decision.is_paid);
-        let mut joined = BTreeSet::new();
-        loop {
-            let known = joined.len();
-            for (at, &entry) in succession.accounts.iter().enumerate() {
-                let Some(decision) = exclusion(entry) else { continue };
-                let joined_since = if decision.is_migrated { &succession.accounts[..at] } else { &succession.accounts };
-                let mut named = joined_since.iter().filter(|twin| decision.twins.contains(&twin.address));
-                if named.any(|twin| exclusion(twin).is_none() || joined.contains(&twin.address)) {
-                    joined.insert(&entry.address);
+        let mut outcome = None;
+        for entry in &succession.accounts {
+            let Some(decision) = self.latest_decision(entry) else { continue };
+            if decision.is_paid {
+                outcome = Some(true);
+                if decision.is_migrated || decision.twins.is_empty() || self.is_let_in(entry, succession) {
+                    break;
                 }
-            }
-            if joined.len() == known {
-                return joined;
+            } else if !self.is_joined_duplicate(entry, succession) {
+                return Some(false);
             }
         }
+        outcome
+    }
+
+    /// Whether a person has decided to pay an account in view of one of its own household's.
+    fn is_let_in(&self, entry: &Entry, succession: &Succession) -> bool {
+        self.decisions.get(&entry.address).into_iter().flatten().any(|it| it.is_paid && succession.has_any(&it.twins))
+    }
+
+    /// Whether an account was excluded as a duplicate, and then joined to its original, whose status it has.
+    /// It may name that only by way of other excluded accounts, but two exclusions that only name each other both stand.
+    fn is_joined_duplicate(&self, excluded: &Entry, succession: &Succession) -> bool {
+        let (mut unread, mut seen) = (vec![excluded], BTreeSet::from([&excluded.address]));
+        while let Some(entry) = unread.pop() {
+            let position = succession.accounts.iter().position(|it| it.address == entry.address);
+            let exclusion = match self.latest_decision(entry) {
+                Some(decision) if !decision.is_paid => decision,
+                _ if position.is_some() => return true,
+                _ => continue,
+            };
+            for twin in exclusion.twins.iter().filter_map(|twin| self.entries.get(twin)) {
+                let may_have_joined_since = match position {
+                    Some(at) if exclusion.is_migrated => has(&succession.accounts[..at], &twin.address),
+                    _ => succession.accounts.len() > 1,
+                };
+                if may_have_joined_since && seen.insert(&twin.address) {
+                    unread.push(twin);
+                }
+            }
+        }
+        false
     }
 
     /// Whether a person has said that any two of their accounts are two households. A later exclusion may have other reasons,
@@ -465,15 +484,10 @@ impl Judging<'_> {
         let mut originals = BTreeSet::new();
         if self.statuses[at] == Status::Ok {
             originals.insert(at);
-            // Spouses differ in name and ID number too. But a phone number that two paid households give joins nobody.
-            let is_shared =
-                |likeness| twins.iter().any(|&(twin, by)| by == likeness && self.statuses[twin] == Status::Ok);
-            for &(twin, likeness) in twins {
-                // A person has let it be paid beside that twin, but may have meant in its place.
-                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful)
-                    && !(is_shared(likeness)
-                        && are_strangers(self.successions[at].latest(), self.successions[twin].latest()))
-                {
+            for &(twin, _) in twins {
+                // A person has let it be paid beside that twin, but may have meant in its place. Another name and ID number
+                // do not rule that out, since a spouse has those too.
+                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful) {
                     note(at, twin);
                 }
             }

@@ -59,8 +59,9 @@ function importCard(draw) {
     for (const file of files.files) {
       show(outcome, notes, h("progress", { value: notes.length, max: files.files.length }));
       try {
-        const { added, doubtful, known } = await (await request("households", { body: file })).json();
+        const { added, doubtful, known, damaged } = await (await request("households", { body: file })).json();
         notes.push(note(doubtful ? "care" : "good", "yes", t("imported", { file: file.name, added, doubtful, known })));
+        if (damaged) notes.push(note("care", "warning", t("imported-damaged", { damaged })));
       } catch (error) {
         notes.push(note("bad", "warning", `${file.name}: ${explain(error)}`));
       }

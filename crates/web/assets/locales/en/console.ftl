@@ -336,6 +336,7 @@ import-files = Lists from kiosks
 import-means = Reading a list again does no harm.
 import = Read them
 imported = { $file }. New: { $added }, of which to decide: { $doubtful }. Known already: { $known }.
+imported-damaged = Records that were damaged at the kiosk: { $damaged }. Each has been read from its second copy, if that is sound. Check that the kiosk’s households are all here, and replace its disk.
 doubtful = Duplicates and lost phones
 doubtful-means = These get no grant until you decide. The earlier record is paid as usual.
 no-doubtful = Nothing waits for a decision.

@@ -336,6 +336,7 @@ import-files = Listes des kiosques
 import-means = Relire une liste est sans danger.
 import = Les lire
 imported = { $file }. Nouveaux : { $added }, dont à décider : { $doubtful }. Déjà connus : { $known }.
+imported-damaged = Fiches endommagées au kiosque : { $damaged }. Chacune a été lue depuis sa seconde copie, si celle-ci est intacte. Vérifiez que tous les ménages du kiosque sont ici, et remplacez son disque.
 doubtful = Doublons et téléphones perdus
 doubtful-means = Ils ne reçoivent aucune aide avant votre décision. La fiche la plus ancienne est payée normalement.
 no-doubtful = Rien n’attend de décision.
