@@ -40,7 +40,7 @@ pub struct Restore {
     // Gains a restore that waits only for the gateways in the backup; there is no gain to measure. Off because a newer
     // gateway may hold the only copy of a checkpoint, whose number would be signed twice. Give it once you know that
     // none has linked since the backup. See journal/b05-ledger-signs-twice.md.
-    /// Confirm that no other gateway has linked since then. With no notaries, either this or --gateway is required
+    /// Confirm that no other gateway has linked since then. A backup from before the notaries needs this or --gateway
     #[arg(long, env = "KESTREL_NO_NEW_GATEWAYS")]
     no_new_gateways: bool,
 }

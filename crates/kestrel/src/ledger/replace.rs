@@ -53,8 +53,8 @@ pub struct Args {
     // Gains a new ledger when part of the old one's record is gone; there is no gain to measure. Off because it can
     // undo an anchor. Give it only when no disk, mirror, backup or gateway has what is missing. See
     // journal/b06-replace-ledger.md.
-    /// Go on even if a checkpoint is known whose blocks no side has, or a ledger's database is gone. What only that
-    /// made final may then be lost
+    /// Go on even if a checkpoint is known whose blocks no side has, a ledger's database is gone, or its first
+    /// notaries have yet to take over. Final payments that no side has may then be lost
     #[arg(long)]
     even_if_incomplete: bool,
     // Gains back the payments of a side that an earlier `replace-ledger` missed; there is no gain to measure. Off because

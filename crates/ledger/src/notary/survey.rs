@@ -134,6 +134,11 @@ impl Survey {
         Err(SurveyError::NoQuorum(hosts.join(", ")))
     }
 
+    /// Whether they have yet to take over, because the ledger has not heard all its gateways since it began with them.
+    pub fn awaits_gateways(&self) -> bool {
+        self.configuration().is_some_and(|known| known.has_gateways())
+    }
+
     /// All that could be read, those that are furthest first.
     pub fn notaries(&mut self) -> Vec<&mut AnyNotary> {
         let mut notaries =

@@ -28,6 +28,14 @@ impl Sides {
         survey.require_quorum(knows_later_key, has_checkpoints, self.recorded_roster).map_err(|error| {
             anyhow!("{error}. If they are gone for good, --ignore-notaries goes on, and may undo final payments")
         })?;
+        // An empty ledger fills new notaries from the first gateway that it meets, however far that lags.
+        let may_lag = has_checkpoints && survey.awaits_gateways() && self.recorded_roster.is_none();
+        ensure!(
+            !may_lag || args.even_if_incomplete,
+            "these notaries have yet to take over, so a gateway or earlier notaries may hold later checkpoints. If the \
+             ledger has had other notaries, name those again with `kestrel appoint-notaries`. If not, and no gateway is \
+             ahead of your sides, give --even-if-incomplete"
+        );
 
         let (mut tips, mut failure) = (Vec::new(), None);
         for notary in survey.notaries() {
