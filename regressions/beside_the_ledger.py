@@ -11,9 +11,31 @@ from ledger import World
 from ledger_recovery import NET, appoint, new_notaries, notarised, ok
 from rigs.cases import CASES, case, main
 from rigs.waiting import need, poll
-from rigs.world import running, settled
+from rigs.world import Json, Mesh, Phone, running, settled
 
 CASES.clear()  # those of the files above
+
+
+def pay_after_a_backup(payer: Phone, payee: Phone) -> str:
+    """Returns a final payment that the payee's backup lacks. That backup has an earlier checkpoint."""
+    payee.see_final(payer.pay(payee, 1))
+    settled(payee)
+    payee.back_up()
+    payment = payer.pay(payee, 700)
+    payee.see_final(payment)
+    settled(payee)
+    return payment
+
+
+def lose_rosters(mesh: Mesh) -> None:
+    for file in (mesh.folder / "notaries.json", *mesh.folder.glob("keys/*.notaries")):
+        file.unlink()
+
+
+def next_ledger_knows(mesh: Mesh, payment: str) -> tuple[bool, str]:
+    state = start_next_ledger(mesh)
+    status, _ = poll(lambda: mesh.nodes["L"].ask(f"payments/{payment}"), lambda it: it[0] in (200, 404), 30)
+    return status == 200, f"the new ledger is {state}, and answers {status} for a final payment"
 
 
 @case
@@ -22,17 +44,10 @@ def an_empty_ledger_makes_new_notaries_a_quorum(binary: Path, trigger: bool) -> 
     gives `replace-ledger` a lagging gateway's folder. With the trigger an empty ledger has first run with them."""
     with notarised(binary, "a-G") as mesh:
         payer, payee, ledger = mesh["a G L"]
-        payee.see_final(payer.pay(payee, 1))
-        settled(payee)
-        for node in (ledger, payee):
-            node.back_up()
-        payment = payer.pay(payee, 700)
-        payee.see_final(payment)
-        settled(payee)
+        payment = pay_after_a_backup(payer, payee)
         for node in (ledger, payer, payee):
             node.kill()
-        for file in (mesh.folder / "notaries.json", *mesh.folder.glob("keys/*.notaries")):
-            file.unlink()
+        lose_rosters(mesh)
         appoint(mesh, [it.member for it in new_notaries(mesh)])
         if trigger:
             shutil.rmtree(ledger.data)
@@ -44,24 +59,72 @@ def an_empty_ledger_makes_new_notaries_a_quorum(binary: Path, trigger: bool) -> 
         made = mesh.run("replace-ledger", "next", *words)
         if made.returncode:
             return "notaries" in made.stderr, made.stderr
-        state = start_next_ledger(mesh)
-        status, _ = poll(lambda: ledger.ask(f"payments/{payment}"), lambda it: it[0] in (200, 404), 30)
-        return status == 200, f"the new ledger is {state}, and answers {status} for a final payment. {made.stdout}"
+        return next_ledger_knows(mesh, payment)
+
+
+@case
+def new_notaries_that_a_lagging_gateway_has_filled_pass_for_a_quorum(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same, but the empty ledger gets that gateway's checkpoints, and waits for a second gateway that has more."""
+    return refill_from_a_lagging_gateway(binary, trigger, "a-G b-G2")
+
+
+@case
+def new_notaries_take_over_from_a_gateway_on_an_old_disk(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same with one gateway, on an old disk. The ledger has then heard all its gateways."""
+    return refill_from_a_lagging_gateway(binary, trigger, "a-G")
+
+
+def refill_from_a_lagging_gateway(binary: Path, loses_rosters: bool, links: str) -> tuple[bool, str]:
+    with notarised(binary, links) as mesh:
+        payer, payee, ledger = mesh["a G L"]
+        old_members = [notary.member for notary in mesh.witnesses]
+        payment = pay_after_a_backup(payer, payee)
+        for node in mesh.nodes.values():
+            node.kill()
+        if loses_rosters:
+            lose_rosters(mesh)
+        appoint(mesh, [it.member for it in new_notaries(mesh)])
+        shutil.rmtree(ledger.data)
+        ok(mesh, "create-ledger", *NET, "--data", ledger.data)
+        ledger.start()
+        payee.restart("old")
+        need(lambda: (ledger.status() or {}).get("checkpoint"), "checkpoint")
+        time.sleep(15)
+        for node in (ledger, payee):
+            node.kill()
+        words = ["--side", payee.data, "--side", ledger.data, "--trust-notaries", *AS_AGENCY]
+        made = mesh.run("replace-ledger", "next", *words)
+        if made.returncode:
+            assert "appoint-notaries" in made.stderr, made.stderr
+            appoint(mesh, old_members)
+            ok(mesh, "replace-ledger", "next", *words)
+        return next_ledger_knows(mesh, payment)
 
 
 @case
 def restarted_kiosk_behind_a_closed_relay_cannot_sign(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """In a cut-off hamlet, a kiosk reaches a phone only through a relay. With the trigger that relay is closed."""
+    """In a cut-off hamlet, a kiosk reaches a phone only through a relay. With the trigger that relay is closed, and
+    the kiosk's owner overrules her wait as soon as she can. She then pays the phone."""
     with running(binary, "F-x a-x x-A") as mesh:
-        kiosk, relay, agency = mesh["F x A"]
+        kiosk, relay, payee, agency = mesh["F x a A"]
         if trigger:
             ok(mesh, "close", relay.address, "--heir", "agency", "--data", agency.data)
         time.sleep(20)
         mesh.cut("x-A")
         time.sleep(15)
         kiosk.restart()
-        seen = poll(lambda: kiosk.status() or {}, lambda it: it.get("may_sign"), 180)
-        return seen["may_sign"], f"it waits for {seen['waits_for']}, and can_overrule is {seen['can_overrule']}"
+
+        def status() -> Json:
+            if trigger and (kiosk.status() or {}).get("can_overrule"):
+                ok(mesh, "overrule", "--yes", "--data", kiosk.data)
+            return kiosk.status() or {}
+
+        seen = poll(status, lambda it: it.get("may_sign"), 180)
+        if not seen["may_sign"]:
+            return False, f"it waits for {seen['waits_for']}, and can_overrule is {seen['can_overrule']}"
+        _, payment = kiosk.order(payee, 700, until=(201, 202))
+        verdict = poll(lambda: payee.payment(payment["id"]).get("verdict"), lambda it: it == "applied", 60)
+        return verdict == "applied", f"at its payee, her payment is {verdict}"
 
 
 @case

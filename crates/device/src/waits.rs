@@ -23,7 +23,16 @@ impl<D: Disk> Device<D> {
 
     /// Whether its owner waits for something that may never come, before she may sign or is told her balance.
     pub fn can_overrule(&self) -> bool {
-        self.can_overrule_signing() && !self.awaits_earlier_blocks() || self.can_give_up_income()
+        self.can_overrule_signing() && !self.awaits_earlier_blocks()
+            || self.can_give_up_income()
+            || self.is_stranded_by_closed_relays()
+    }
+
+    /// Whether its owner has long waited for a neighbour's answer, and has only closed keys' links, which carry none.
+    fn is_stranded_by_closed_relays(&self) -> bool {
+        self.cx.neighbours.is_empty()
+            && !self.cx.closed_links.is_empty()
+            && self.owner().is_some_and(|owner| owner.is_answer_overdue(&self.cx.clock, &*self.role.view()))
     }
 
     /// Whether her wallet log has blocks that follow some which the device lacks. No overrule ends that wait, since her next
@@ -59,6 +68,14 @@ impl<D: Disk> Device<D> {
         }
         if self.awaits_earlier_blocks() {
             return Ok(false);
+        }
+        if self.is_stranded_by_closed_relays()
+            && let Some(account) = &mut self.account
+        {
+            account.owner.waive_answer();
+            tracing::warn!("the owner has overruled the wait for a neighbour's answer");
+            self.sleep.has_news = true;
+            return Ok(true);
         }
         let is_caught_up = self.is_store_caught_up();
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {

@@ -8,7 +8,7 @@ use kestrel_lattice::debts::reimbursement_name;
 use kestrel_lattice::{Body, Purpose, Verdict};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::{AccountStanding, Finding, Flag};
-use kestrel_wallet::{Check, Refusal};
+use kestrel_wallet::{Check, Readiness, Refusal};
 
 use crate::light::behind::is_accepted;
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -282,4 +282,56 @@ fn a_closed_key_s_false_route_is_soon_ignored_even_on_a_new_link() {
     mesh.throughout(240, |mesh| mesh.route(STALL) == Some((Destination::Certified, 2)));
     let purchase = mesh.pay(HEIR, STALL, 1);
     mesh.within(2, |mesh| mesh.is_claimed(STALL, &purchase) && mesh.check(STALL, &purchase) == Check::Passed);
+}
+
+/// The heir has started again, and her only link is to her old phone. She waits, and overrules as soon as she can.
+fn overrule_behind_a_closed_relay(mesh: &mut Mesh) {
+    mesh.join(HEIR, STOLEN);
+    mesh.throughout(119, |mesh| !mesh[HEIR].can_overrule() && !mesh[HEIR].overrule_wait().unwrap());
+    mesh.throughout(200, |mesh| mesh[HEIR].readiness() == Some(Readiness::Asking));
+    assert!(mesh[HEIR].can_overrule() && mesh[HEIR].overrule_wait().unwrap());
+    assert!(!mesh[HEIR].can_overrule());
+}
+
+#[test]
+fn a_kiosk_that_restarts_behind_a_closed_relay_pays_once_its_owner_overrules() {
+    for kinds in ["LGlGl", "LGFGl"] {
+        let mut mesh = Mesh::new(kinds);
+        close(&mut mesh);
+        mesh.join(STOLEN, STALL);
+        for _ in 0..2 {
+            assert!(mesh[HEIR].keep_all());
+            mesh.cut_power(HEIR);
+            overrule_behind_a_closed_relay(&mut mesh);
+            mesh.within(7, |mesh| mesh[HEIR].may_sign());
+            let purchase = mesh.pay(HEIR, STALL, 7);
+            mesh.within(60, |mesh| mesh.is_applied(STALL, &purchase));
+        }
+        assert!(!mesh[HEIR].has_met_peer());
+        mesh.chain(&[GATEWAY, HEIR, STALL]);
+        mesh.within(5, |mesh| mesh[HEIR].has_met_peer());
+        mesh.wait(60);
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
+fn an_overrule_behind_a_closed_relay_does_not_end_the_wait_for_a_block_that_a_neighbour_then_proves() {
+    for kinds in ["LGlGl", "LGlll"] {
+        let mut mesh = Mesh::new(kinds);
+        close(&mut mesh);
+        assert!(mesh[HEIR].keep_all());
+        let old = mesh.backup(HEIR);
+        mesh.cut(GATEWAY, HEIR);
+        let forgotten = mesh.pay(HEIR, STALL, 7);
+        mesh.within(5, |mesh| mesh.is_saved(HEIR, &forgotten));
+        mesh.start_from(HEIR, old);
+        overrule_behind_a_closed_relay(&mut mesh);
+        mesh.wait(10);
+        mesh.join(HEIR, STALL);
+        let order = mesh.order(STALL, 8);
+        assert!(mesh[HEIR].pay(&order).is_err(), "{kinds}");
+        mesh.wait(30);
+        assert_eq!(mesh.pay(HEIR, STALL, 8).seq, forgotten.seq + 1, "{kinds}");
+    }
 }

@@ -889,3 +889,45 @@ fn a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query_tells
     let followed = roles.map(|kinds| follows_a_block_that_the_ledger_gets_late(kinds, routes));
     assert_eq!(followed, [true; 2], "she may sign one sequence number twice");
 }
+
+/// She starts from this disk just after the kiosk's uplink has gone silent. That link times out 10 s later.
+fn start_as_the_uplink_fails(mesh: &mut Mesh, disk: MemoryDisk) {
+    mesh.start_from(OWNER, disk);
+    mesh.join(RELAY, OWNER);
+    mesh.wait(10);
+    mesh.cut(LEDGER, KIOSK);
+    mesh.stop_meddling();
+    mesh.within(10, |mesh| mesh.route(OWNER) == Some((Destination::Certified, 2)));
+}
+
+fn silence_the_kiosk_s_uplink(mesh: &mut Mesh) {
+    mesh.chain(&[LEDGER, KIOSK, RELAY]);
+    mesh.wait(30);
+    let is_uplink = |ends| [(LEDGER, KIOSK), (KIOSK, LEDGER)].contains(&ends);
+    mesh.meddle(move |from, to, message| if is_uplink((from, to)) { Vec::new() } else { vec![message] });
+}
+
+#[test]
+fn an_old_disk_that_starts_as_the_uplink_fails_does_not_fork_if_that_is_back_in_100_s() {
+    for_both_roles(|mut mesh| {
+        silence_the_kiosk_s_uplink(&mut mesh);
+        let (old, paid) = pay_at_the_gateway(&mut mesh);
+        start_as_the_uplink_fails(&mut mesh, old);
+        mesh.throughout(90, |mesh| !mesh[OWNER].may_sign() && !mesh[OWNER].view().unwrap().holds(&paid));
+        assert_eq!(mesh[OWNER].owner().unwrap().later_block(), None);
+        mesh.join(LEDGER, KIOSK);
+        pays_after(&mut mesh, 60, &paid);
+    });
+}
+
+/// Until the uplink is back she sees just what the old disk above does, so no rule can pass both.
+#[test]
+#[should_panic(expected = "she still waits for the ledger")]
+fn a_sound_disk_that_starts_as_the_uplink_fails_can_pay_within_a_minute() {
+    let mut mesh = Mesh::new("LGGll");
+    silence_the_kiosk_s_uplink(&mut mesh);
+    let sound = mesh.backup(OWNER);
+    start_as_the_uplink_fails(&mut mesh, sound);
+    mesh.wait(50);
+    assert!(mesh[OWNER].may_sign(), "she still waits for the ledger");
+}

@@ -54,7 +54,7 @@ pub enum Command {
     Debts(Target),
     /// Pay a debt that the wallet does not pay by itself. It never pays one twice
     Repay(debts::Repay),
-    /// Stop waiting for the ledger after a lost disk, or for a later block of yours that nobody gives back
+    /// Stop waiting for the ledger after a lost disk, for a peer that is out of reach, or for a later block of yours
     ///
     /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, some of your
     /// payments are rejected. The wallet pays those again, and your money counts as risky until it has.

@@ -41,7 +41,7 @@ pub(super) fn overruled(answer: &Value) -> String {
     match answer["overruled"].as_str() {
         Some("ledger") => "no longer waiting for the ledger; `kestrel status` shows when the wallet may sign".into(),
         Some("neighbours") => {
-            "no longer waiting for a certified node; `kestrel status` shows when the wallet may sign".into()
+            "no longer waiting for that answer; `kestrel status` shows when the wallet may sign".into()
         }
         Some("income") => "no longer waiting for that news; the balance may be out of date until it comes".into(),
         Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
@@ -149,7 +149,7 @@ pub(super) fn status(status: &Value) -> String {
             "restoring; it signs nothing until the ledger has answered, or its owner runs `kestrel overrule`".into()
         }
         None if status["can_overrule"] == true && status["waits_for"] == "neighbours" => {
-            "restoring; it signs nothing until a certified node has answered, or its owner runs `kestrel overrule`".into()
+            "may not sign until a certified node has answered, or its owner runs `kestrel overrule`".into()
         }
         None if status["can_overrule"] == true && status["may_sign"] == true => {
             "lacks news of its owner's payments; it tells no balance until it has that, or she runs `kestrel overrule`".into()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
+use kestrel_sync::Clock;
 
 use super::Owner;
 use crate::{LogEntry, Readiness, View};
@@ -151,6 +152,16 @@ impl Owner {
             self.comparison.overrule();
         }
         can_overrule
+    }
+
+    /// Whether her store has caught up, and she has waited two minutes for a first answer from a peer.
+    pub fn is_answer_overdue(&self, clock: &Clock, view: &dyn View) -> bool {
+        self.readiness(view) == Readiness::Asking && self.comparison.is_answer_overdue(clock, view)
+    }
+
+    /// Ends that wait, until the comparison begins again. All the others still follow. Only a person may decide this.
+    pub fn waive_answer(&mut self) {
+        self.comparison.waive_answer();
     }
 
     /// The entry to write if her wallet log does not say what she knows that she lacks. Her store must be durable first,

@@ -42,10 +42,11 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
     Ok(Json(LastKnown { last_known_payment: wallet.phone.last_known_payment().await? }))
 }
 
-/// Stop waiting for the ledger, or else for a later block of the owner's or the signature of her last
+/// Stop waiting for the ledger, for a peer, or else for a later block of the owner's or the signature of her last
 ///
-/// Show her her last known payment first. If she has signed any block since, the next one makes her a cheat for
-/// good, and one of the two is rejected. Each call ends one wait. She still signs only after a peer has answered.
+/// Show her her last known payment first. If she has signed any block since, the next one forks her account, and one of
+/// the two is rejected. She is then flagged until she has repaid that. Each call ends one wait. She still signs only after
+/// a peer has answered, unless her only links are to closed phones: after two minutes she can then end that wait too.
 ///
 /// If she may sign already, this ends the wait for a payment that she had claimed on a lost disk, or for what was settled
 /// there. That risks no money: her balance and her earlier payments are shown as they are known, and may be out of date.
