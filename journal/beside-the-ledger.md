@@ -20,15 +20,9 @@
 
 **Cost.** If only a thief or a second ledger has ever signed a checkpoint, the command needs `--ignore-notaries`. The notaries then have nothing to lose.
 
-**What remains.** If the empty ledger meets the lagging gateway, the new notaries get its checkpoints and pass. With the database and the roster's files gone, nothing names the old notaries, so appoint those again. This was read, and not run.
+**What remained.** If the empty ledger meets the lagging gateway, the new notaries get its checkpoints and pass. That has [its own entry](notaries-filled-by-a-gateway.md).
 
 **Test.** `an_empty_ledger_makes_new_notaries_a_quorum`.
 
 ## A restarted kiosk behind a closed relay cannot sign
-This is open. In a cut-off hamlet, a kiosk whose only link is to a closed phone waits for `neighbours` after a restart, and its owner cannot overrule that.
-
-**Cause.** After each start a neighbour or a certified node must agree that the owner holds her last block. A closed key is [no neighbour](closed-relay.md), and relays only towards the ledger or another certified node. So the kiosk waits as if it were alone, until an open phone is in range or the uplink returns.
-
-**No fix was tried.** To take the closed key's answer would let its thief make an old disk fork. To ask the open phones behind it needs a question that crosses a closed link, and an overrule would be the first that lets an owner sign on nobody's word.
-
-**Test.** `restarted_kiosk_behind_a_closed_relay_cannot_sign`, which is expected to fail.
+That has [its own entry](restart-behind-a-closed-relay.md).
