@@ -26,7 +26,7 @@ impl<D: Disk> Device<D> {
         for request in requests {
             match self.role.evidence_for_witness(&self.cx, &request) {
                 Some(evidence) => {
-                    crate::order_tags::leave_with(&mut self.cx, &account.owner, &*self.role.view(), request.peer);
+                    self.order_tags.leave_with(&mut self.cx, &account.owner, &*self.role.view(), request.peer);
                     self.cx.send(request.peer, Message::Keep(Keep { id: request.id, evidence }));
                 }
                 None => account.unsent.push(request),

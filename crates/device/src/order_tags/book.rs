@@ -14,7 +14,7 @@ pub const ORDER_TAGS_FILE: &str = "order-tags.log";
 /// When it has more than the first number of tags, it keeps the second.
 const MOST_TAGS: usize = 8192;
 const KEPT_TAGS: usize = 6144;
-/// A payer repeats a tag until its payment is saved, so a new one is compared with so many of the latest.
+/// A payer repeats a tag on each new link until its payment is saved, so a new one is compared with so many of the latest.
 /// The tag of a recovery comes on every link, and is compared with all.
 const RECENT_TAGS: usize = 1024;
 

@@ -39,6 +39,8 @@ pub(crate) struct OrderTags<F> {
     /// The links on which the tags of recoveries have gone. None until the first poll.
     told: Option<BTreeSet<Peer>>,
     seals: retried_incomes::SealSearch,
+    /// The unsaved payments whose tags have gone on each link.
+    left: BTreeMap<Peer, BTreeSet<BlockId>>,
 }
 
 struct Path {
@@ -66,6 +68,7 @@ impl<F: File> OrderTags<F> {
             own: OwnSearch::default(),
             told: None,
             seals: Default::default(),
+            left: BTreeMap::new(),
         })
     }
 
@@ -75,18 +78,25 @@ impl<F: File> OrderTags<F> {
         }
         self.paths.push_back(Path { search, to_payer, answers: 0 });
     }
-}
 
-/// Sends a witness the tags of the owner's unsaved payments. A secret goes only to its payee.
-pub(crate) fn leave_with<D>(cx: &mut Context<D>, owner: &Owner, view: &dyn View, witness: Peer) {
-    let mut tags = Vec::new();
-    for send in owner.unsaved().skip(owner.unsaved().len().saturating_sub(MOST_LEFT)) {
-        let Some((tag, [seal, secret])) = owner.order_tag(send).zip(owner.payees_tags(send)) else { continue };
-        let is_payee = view.payment(send).is_some_and(|payment| payment.payee == cx.address_of(witness));
-        tags.extend([tag, if is_payee { secret } else { seal }]);
-    }
-    for tags in tags.chunks(TagMessage::MOST_TAGS) {
-        cx.send(witness, Message::Tags(TagMessage::Keep(tags.to_vec())));
+    /// Sends a witness the tags of the owner's unsaved payments. A secret goes only to its payee.
+    ///
+    /// Each goes once on a link. A slow witness is asked again and again, and repeats would make its link slower still.
+    pub fn leave_with<D>(&mut self, cx: &mut Context<D>, owner: &Owner, view: &dyn View, witness: Peer) {
+        self.left.retain(|peer, _| cx.neighbours.contains_key(peer));
+        let earlier = self.left.remove(&witness).unwrap_or_default();
+        let (left, mut tags) = (self.left.entry(witness).or_default(), Vec::new());
+        for send in owner.unsaved().skip(owner.unsaved().len().saturating_sub(MOST_LEFT)) {
+            if !earlier.contains(send) {
+                let Some((tag, [seal, secret])) = owner.order_tag(send).zip(owner.payees_tags(send)) else { continue };
+                let is_payee = view.payment(send).is_some_and(|payment| payment.payee == cx.address_of(witness));
+                tags.extend([tag, if is_payee { secret } else { seal }]);
+            }
+            left.insert(*send);
+        }
+        for tags in tags.chunks(TagMessage::MOST_TAGS) {
+            cx.send(witness, Message::Tags(TagMessage::Keep(tags.to_vec())));
+        }
     }
 }
 
