@@ -12,7 +12,7 @@ use kestrel_sync::{Clock, Peer, Timer};
 const SPARE_BLOCKS: u32 = 8;
 /// She looks this far back among her unsaved payments for one to a neighbour.
 const LOOK_BACK: usize = 256;
-/// A witness remembers so many of one link's requests.
+/// Each end remembers so many of one link's requests.
 const MOST_REQUESTS: usize = 64;
 
 /// A neighbour that is to be sent a [`crate::Keep`].
@@ -65,6 +65,8 @@ struct Witness {
     spared_since: Option<Duration>,
     /// The last block that it was asked to keep, and when.
     asked: Option<(BlockId, Duration)>,
+    /// The sequence numbers of the requests that have no receipt yet, oldest first.
+    in_flight: Vec<u32>,
     /// The last payment to it that it was sent.
     paid: Option<BlockId>,
 }
@@ -80,6 +82,7 @@ impl Witnesses {
             has_no_room: false,
             spared_since: None,
             asked: None,
+            in_flight: Vec::new(),
             paid: None,
         };
         self.0.insert(peer, witness);
@@ -102,6 +105,7 @@ impl Witnesses {
         if let Some(witness) = self.0.get_mut(&peer) {
             (witness.height, witness.has_no_room, witness.has_spoken) = (height, false, true);
             witness.is_current = height.saturating_add(SPARE_BLOCKS) >= ours;
+            witness.in_flight.retain(|seq| *seq >= height);
         }
     }
 
@@ -169,7 +173,7 @@ impl Witnesses {
                 }
             }
             // A busy stall's payments share one request.
-            if witness.unanswered(newest).is_none_or(|(_, at)| clock.expired(Timer::WitnessBatch, at)) {
+            if witness.unanswered(newest).is_none_or(|(_, at)| clock.reached(at + witness.pause())) {
                 requests.push(witness.ask(clock, peer, newest, false));
             }
         }
@@ -192,9 +196,20 @@ impl Witness {
         self.asked.filter(|(asked, _)| (self.height..id.seq).contains(&asked.seq))
     }
 
+    /// How long the next request waits behind an unanswered one. Requests are urgent, so a queue of them on a slow link
+    /// would hold up her look-ups of payees.
+    fn pause(&self) -> Duration {
+        let repeats = self.in_flight.len().saturating_sub(1) as u32;
+        Timer::WitnessBatch.backoff(Timer::WitnessRefetch, repeats)
+    }
+
     fn ask(&mut self, clock: &Clock, peer: Peer, id: BlockId, is_payee: bool) -> KeepRequest {
         let lacks_from = self.unanswered(id).map_or(self.height, |(asked, _)| asked.seq + 1);
         self.asked = Some((id, clock.now()));
+        // Any others are on a branch that she has left.
+        self.in_flight.retain(|seq| *seq < id.seq);
+        self.in_flight.truncate(MOST_REQUESTS - 1);
+        self.in_flight.push(id.seq);
         KeepRequest { peer, id, lacks_from, is_payee }
     }
 }
