@@ -126,16 +126,8 @@ pub(crate) fn write_token(data: &Path) -> Result<Token, BadFile> {
     let path = data.join("api-token");
     let token = Token::random();
     // A full disk has no room for a draft.
-    let overwrite = |_| {
-        fs::File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&path)?
-            .write_all(token.text.as_bytes())
-    };
-    at(&path, || replace(&path, 0o600, token.text.as_bytes()).or_else(overwrite))?;
+    let bytes = token.text.as_bytes();
+    at(&path, || replace(&path, 0o600, bytes).or_else(|_| overwrite(&path, 0o600, bytes)))?;
     Ok(token)
 }
 
@@ -145,7 +137,14 @@ pub(crate) fn write_api_address(data: &Path, mut address: SocketAddr) -> Result<
         address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
     }
     let path = data.join("api-address");
-    at(&path, || fs::write(&path, address.to_string()))
+    at(&path, || overwrite(&path, 0o666, address.to_string().as_bytes()))
+}
+
+/// Writes a small file in place. It is not emptied first, since a full disk may not give that room back.
+fn overwrite(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
+    let mut file = fs::File::options().write(true).create(true).truncate(false).mode(mode).open(path)?;
+    file.write_all(bytes)?;
+    file.set_len(bytes.len() as u64)
 }
 
 /// The address and the token of the API of the node that last ran in this folder.
