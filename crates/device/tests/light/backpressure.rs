@@ -1,11 +1,11 @@
 //! A crowd behind a full road recovers by itself. A narrow road stands for many phones.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_light::{Destination, Message as Light, Route};
+use kestrel_light::{Destination, Item, Lookup, Message as Light, Route};
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -166,4 +166,47 @@ fn a_payer_behind_an_overloaded_relay_finds_her_payees_by_another_way() {
             mesh[payer].pay(&order).is_ok()
         });
     }
+}
+
+/// A witness is asked about a stranger's payment, so many seconds after she has asked for the leaves of those whose blocks she has carried.
+fn look_up_after_a_backlog(rest_seconds: u64) {
+    let (witness, payers) = (FIRST, FIRST + 1..FIRST + 17);
+    let (mut mesh, _) = crowd(17);
+    mesh.join(GATEWAY, witness);
+    payers.clone().for_each(|payer| mesh.join(witness, payer));
+    mesh.wait(60);
+    let strangers = mesh.pay(GATEWAY, payers.start, 5);
+    mesh.wait(10);
+    mesh.cut(GATEWAY, witness);
+    mesh.wait(120);
+    for payer in payers {
+        let send = mesh.pay(payer, GATEWAY, 5);
+        mesh.within(5, |mesh| mesh.is_saved(payer, &send));
+        mesh.cut_off(payer);
+    }
+    mesh.wait(120);
+    assert_eq!(mesh.witnessed(witness), 16);
+    let wants_leaves = Rc::new(Cell::new(false));
+    let seen = wants_leaves.clone();
+    mesh.on_send = Box::new(move |_, _, message, _| {
+        if let Message::Light(Light::Query { query, .. }) = message {
+            seen.set(query.question.wants().iter().filter(|want| matches!(want.item, Item::Leaf(_))).count() >= 8);
+        }
+    });
+    mesh.limit_rate(GATEWAY, witness, 400);
+    mesh.join(GATEWAY, witness);
+    mesh.within(300, |_| wants_leaves.get());
+    mesh.wait(rest_seconds);
+    mesh.within(4, |mesh| mesh[witness].look_up_payment(&strangers) == Lookup::Absent);
+}
+
+#[test]
+fn control_a_look_up_takes_under_4_s_long_after_a_backlog() {
+    look_up_after_a_backlog(120);
+}
+
+#[test]
+#[should_panic(expected = "within 4 s")]
+fn a_look_up_takes_under_4_s_just_after_a_backlog() {
+    look_up_after_a_backlog(0);
 }
