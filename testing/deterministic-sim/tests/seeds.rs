@@ -70,18 +70,23 @@ fn replay_open(seed: u64, messages: &[&str]) {
     known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
-/// In the first three a doubt ends just after a link has. Its evidence may have come earlier, so the check may be wrong.
+/// A light heir has spent what she inherited, and her wallet pays an inherited debt only whole. So she stays flagged.
 #[test]
-fn a_doubt_ends_with_its_evidence_and_not_with_a_link() {
-    for seed in [144115195385857060, 144115195385860910, 2305843016523699019, 7310006104, 7310006191] {
-        replay_open(seed, &["has dropped its doubt"]);
-    }
+fn a_light_heir_pays_what_she_can_of_an_inherited_debt() {
+    replay_open(8420000791, &["solvent owner: Some(Arrears)"]);
 }
 
-/// After a power cut and a flipped bit, a light wallet does not hold its owner's saved payment to herself.
+/// Directed: `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog…` in `device/tests/light/behind.rs`.
 #[test]
-fn a_flipped_bit_takes_no_own_block_from_a_light_wallet() {
-    replay_open(144115195385861038, &["go before it was settled"]);
+fn a_doubt_ends_with_its_evidence_and_not_with_a_link() {
+    [144115195385857060, 144115195385860910, 2305843016523699019].into_iter().for_each(replay);
+}
+
+/// The checks were wrong in these. `journal/seeds-and-planted-bugs-14.md` says how.
+#[test]
+fn the_seeds_with_a_stand_in_or_a_destroyed_send_keep_the_promises() {
+    [144115195385861038, 7310006104, 7310006191, 144115196495875123, 144115196495872198].into_iter().for_each(replay);
+    [1152921513026852833, 8420002383, 1152921513026852753, 144115196495881615].into_iter().for_each(replay);
 }
 
 /// In these, compaction dropped the carried block that a witness had offered in place of its own.

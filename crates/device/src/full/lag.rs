@@ -169,7 +169,8 @@ impl<D: Disk> Full<D> {
             watch.hearsay.give_back(earned);
         }
         let has_caught_up = std::mem::take(&mut watch.has_blocks) && !is_merging && !is_overdue;
-        if has_caught_up {
+        // With the ledger in reach, the next session may be left to the feed, and a sale waits for finality in any case.
+        if has_caught_up && (is_connected || !self.sessions.has_postponed_backlog()) {
             self.lattice.forget_backlog();
         }
         let has_disputes = self.lattice.review_disputes();

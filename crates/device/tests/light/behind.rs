@@ -398,6 +398,67 @@ fn a_new_link_to_the_peer_does_not_pass_for_the_delivery_of_its_backlog() {
     mesh.throughout(200, |mesh| mesh[NODE].is_in_dispute(&send) && !is_accepted(mesh, NODE, &send));
 }
 
+#[test]
+fn a_delivered_backlog_ends_its_dispute_though_an_earlier_link_is_still_unanswered() {
+    let mut mesh = village('F', |_| {});
+    mesh.join(TOWN, NODE);
+    mesh.wait(30);
+    mesh.cut(TOWN, NODE);
+    make_backlog(&mut mesh);
+    mesh.publish_to(TOWN);
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(session::Message::Frame(_, session::Frame::Answer { .. })) if from == TOWN => Vec::new(),
+        Message::Session(session::Message::Transfer(_)) | Message::Gossip(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
+    mesh.wait(Timer::OtherAnswer.period().as_secs());
+
+    // Only the town's node has noticed that the first link is dead.
+    let dead_link = mesh.link_between(TOWN, NODE);
+    mesh[TOWN].link_down(dead_link);
+    mesh.stop_meddling();
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| {
+        let has_backlog = mesh[NODE].lattice().len() == mesh[TOWN].lattice().len();
+        assert!(has_backlog || mesh[NODE].lattice().dispute_revision().is_some());
+        has_backlog
+    });
+    mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
+}
+
+#[test]
+fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_a_backlog() {
+    const NEIGHBOUR: usize = 4;
+    let mut mesh = Mesh::new("LFFlF");
+    for node in [TOWN, NEIGHBOUR] {
+        mesh.configure(node, Config { inline_bytes: 1024, ..Config::DEFAULT });
+        mesh.join(node, NODE);
+    }
+    mesh.join(PAYER, NODE);
+    mesh.wait(30);
+    [TOWN, NEIGHBOUR].into_iter().for_each(|node| mesh.cut_off(node));
+    make_backlog(&mut mesh);
+    mesh.publish_to(NEIGHBOUR);
+    let spent = mesh.town.pay(PAYER, STRANGER, BALANCE);
+    mesh.publish_to(TOWN);
+    mesh.wait(1);
+
+    mesh.limit_rate(NEIGHBOUR, NODE, 20_000);
+    mesh.delay(TOWN, NODE, Duration::from_millis(100));
+    mesh.chain(&[NEIGHBOUR, NODE, TOWN]);
+    mesh.within(60, |mesh| mesh[NODE].lattice().len() >= mesh[NEIGHBOUR].lattice().len());
+    assert!(mesh[NODE].lattice().find(&spent).is_none() && mesh[NODE].lattice().disputes().additions >= 2);
+    mesh.delay(TOWN, NODE, Duration::from_secs(4));
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(120, |mesh| {
+        assert!(!is_accepted(mesh, NODE, &send), "spent money is accepted");
+        mesh[NODE].lattice().find(&spent).is_some()
+    });
+    mesh.within(120, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
+}
+
 /// The backlog and the rates are both about a thousandth of real ones.
 #[test]
 fn spent_money_is_not_accepted_during_a_download_that_takes_over_half_an_hour() {

@@ -139,6 +139,12 @@ impl<D: PieceStore> Sessions<D> {
         sessions.any(|session| matches!(session.download, Download::Missing(_) | Download::Requested(..)))
     }
 
+    /// Whether we have declined such a backlog, as when another peer's bundle brings most of it. The next session fetches the rest.
+    pub fn has_postponed_backlog(&self) -> bool {
+        let mut links = self.disputes.described.values().filter_map(|peer| self.links.get(peer));
+        links.any(|link| link.session.has_declined)
+    }
+
     pub(super) fn describe_backlog<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, backlog: Description) {
         if self.role.anchors() {
             return;
@@ -185,17 +191,24 @@ impl<D: PieceStore> Sessions<D> {
             sessions.any(|session| session.address == *address && !matches!(session.download, Download::Idle))
                 || self.transfers.packers_awaited().any(|packer| packer == *address) && self.expects_bundle(cx.clock)
         };
+        // Only the link that was asked counts. Another to that peer may be new and have no failures, or be dead and never answer.
+        let has_delivered = |(address, peer): (&Address, &Peer)| {
+            let Some(link) = self.links.get(peer) else { return false };
+            matches!(link.session.download, Download::Idle)
+                && !link.session.has_declined
+                && link.trigger.failures == 0
+                && !self.transfers.packers_awaited().any(|packer| packer == *address)
+        };
+        let is_postponed = self.has_postponed_backlog() && cx.lattice.dispute_revision().is_some();
         let described = &self.disputes.described;
-        if !described.is_empty() && !self.is_admitting && !described.keys().any(is_downloading) {
+        if described.is_empty() || self.is_admitting {
+            return;
+        }
+        if described.iter().all(has_delivered) {
+            cx.lattice.forget_backlog();
+            self.disputes.described.clear();
+        } else if !described.keys().any(is_downloading) && !is_postponed {
             // A broken link or a stalled bundle brings nothing, so the accounts that the backlog touches stay in dispute.
-            // Another link to that peer has no failures only because it was not asked.
-            let has_delivered = |(address, peer): (&Address, &Peer)| {
-                self.links.get(peer).is_some_and(|link| link.trigger.failures == 0)
-                    && !self.transfers.packers_awaited().any(|packer| packer == *address)
-            };
-            if described.iter().all(has_delivered) {
-                cx.lattice.forget_backlog();
-            }
             self.disputes.described.clear();
         }
     }

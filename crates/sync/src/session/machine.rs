@@ -65,6 +65,8 @@ pub(super) struct Session {
     pub counted: u64,
     /// Whether either end has withheld blocks in the latest session.
     pub has_withheld: bool,
+    /// Whether our last request was for nothing, though we lacked blocks. Another session then follows.
+    pub has_declined: bool,
     /// Open while the next move is the peer's.
     next_frame: Requests<()>,
 }
@@ -157,6 +159,7 @@ impl Session {
             capped,
             counted: 0,
             has_withheld,
+            has_declined: false,
             next_frame,
         }
     }
@@ -365,6 +368,7 @@ impl Session {
     /// Says whether to send the blocks that we lack.
     pub fn request<S: BlockStore>(&mut self, cx: &mut Context<S>, blocks: u32, request: Request) {
         let is_wanted = request != Request::Nothing;
+        self.has_declined = !is_wanted && blocks > 0;
         self.download = if is_wanted { Download::Requested(blocks, cx.clock.now()) } else { Download::Idle };
         self.send(cx, Frame::Request(request));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockId, Day, Verdict};
 use kestrel_wallet::Check;
+use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::Origin;
 
 use crate::world::World;
@@ -34,7 +35,14 @@ struct Doubt {
     is_shown: bool,
     /// Whether it is that she may have handed over goods for this payment before, which finality does not answer.
     is_of_earlier_sale: bool,
+    /// Whether a backlog is its only cause.
     is_dispute: bool,
+    /// If a stand-in has called its proof outdated: the number of the stand-in's newest state root.
+    outdated_at: Option<u64>,
+    /// Whether a stand-in served her at the last flush.
+    is_of_stand_in: bool,
+    /// Whether only her wallet log holds it, and her store has nothing against the payment any more.
+    is_only_logged: bool,
 }
 
 impl HeldDoubts {
@@ -101,7 +109,17 @@ impl World {
                 continue;
             }
             let trace = owner.trace(&*view, &send);
-            let was_doubted = earlier.contains_key(&send) && !has_evidence;
+            // Her new store may have had its evidence for a while.
+            let is_answered = match (doubt.is_of_stand_in, device.has_stand_in()) {
+                (true, false) => {
+                    doubt.outdated_at.map_or(doubt.is_only_logged && !device.is_behind(), |root| root <= lattice.1)
+                }
+                // A stand-in checks no payment of hers to herself, since she hands over no goods for that.
+                (false, true) => send.account == host.address || matches!(view.basis(&send), Basis::Words(_)),
+                _ => false,
+            };
+            let was_doubted =
+                earlier.contains_key(&send) && !has_evidence && (!is_answered || doubt.is_of_earlier_sale);
             let is_clear = trace.check.allows_accepting() && trace.funds.origin == Origin::Clean;
             ensure!(!was_doubted || !is_clear, "{} has dropped its doubt of {send:?} with no new evidence", host.name);
             let is_doubted = trace.funds.origin == Origin::Disputed
@@ -110,9 +128,19 @@ impl World {
             let awaits_chain = trace.check == Check::MaybeClaimed && device.has_stand_in();
             if was_doubted || is_doubted && is_written && !awaits_chain {
                 self.coverage.note_if(!earlier.contains_key(&send), Event::Doubted);
-                let is_dispute = trace.funds.origin == Origin::Disputed;
+                let has_other_cause = matches!(trace.check, Check::Failed | Check::Outdated | Check::MaybeClaimed);
+                let is_dispute = trace.funds.origin == Origin::Disputed && !has_other_cause;
                 let is_of_earlier_sale = trace.check == Check::MaybeClaimed;
-                held.payments.insert(send, Doubt { is_of_earlier_sale, is_dispute, ..doubt });
+                let is_outdated =
+                    trace.check == Check::Outdated && trace.funds.origin != Origin::Disputed && device.has_stand_in();
+                let root = if is_outdated { device.owners_wallet().and_then(|it| it.root()) } else { None };
+                let outdated_at = root.map(|root| root.number);
+                let is_of_stand_in = device.has_stand_in();
+                let is_only_logged = trace.check == Check::Unanswered && view.trace(&send).check.allows_accepting();
+                held.payments.insert(
+                    send,
+                    Doubt { is_of_earlier_sale, is_dispute, outdated_at, is_of_stand_in, is_only_logged, ..doubt },
+                );
             }
         }
         Ok(())
