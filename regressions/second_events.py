@@ -112,5 +112,44 @@ def second_restore_makes_the_guard_forget_finality(binary: Path, trigger: bool) 
         return (200, False) not in seen, f"the payment that was final gets (status, final) {seen}"
 
 
+def inherited_sale(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
+    """A closing rejects a sale that the till has counted, and the heir repays it. With the trigger, the stall is the heir."""
+    with running(binary, f"a-{s} {s}-G a-G h-G A-G") as mesh:
+        payer, stall, other, agency, gateway = mesh[f"a {s} h A G"]
+        heir, stall.keeps_guard = stall if trigger else other, True
+        mesh.cut(f"a-G {s}-G")
+        lost = payer.pay(stall, 500, request=show_request(stall, payer, "sale", 500))
+        need(lambda: stall.ask("requests/sale?amount=500", method="PUT")[1].get("payments"), "count", 30)
+        need(lambda: stall.entry(lost).get("claimed"), "claim", 80)
+        closed = mesh.run("close", payer.address, "--heir", heir.address, "--data", agency.data)
+        assert closed.stdout.startswith("Closed"), closed
+        mesh.heal()
+        assert stall.see_final(lost)["verdict"] == "lost"
+        need(lambda: heir.ask(f"debts/{lost}/pay", {})[0] in (200, 201, 202), "repayment", 60)
+        need(lambda: gateway.payment(lost).get("repaid") == 500, "repayment at the gateway", 30)
+        settled(heir, stall)
+
+        def look() -> list[int | None]:
+            entry = stall.entry(lost)
+            return [entry.get("owed"), entry.get("repaid"), stall.money().get("lost")]
+
+        right = [0, 500, 0]
+        seen = poll(look, lambda it: it == right, 30)
+        stall.restart()
+        stall.ready()
+        later = poll(look, lambda it: it == right, 30)
+        return seen == later == right, f"owed, repaid and lost are {seen}, and {later} after a restart"
+
+
+@case
+def stall_that_inherits_its_own_sale_is_still_owed_it(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return inherited_sale(binary, trigger, "s")
+
+
+@case
+def full_stall_that_inherits_its_own_sale_is_still_owed_it(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return inherited_sale(binary, trigger, "fs")
+
+
 if __name__ == "__main__":
     main()

@@ -139,8 +139,13 @@ impl<D: Disk> Device<D> {
             }
         }
         let Some(dearest) = groups.keys().map(|(_, face)| face.cents()).max() else { return groups };
-        for (number, _) in entries.iter().filter(|(_, it)| it.direction == Direction::In && it.cents <= dearest) {
+        let her_address = self.cx.identity.address();
+        for (number, entry) in entries.iter().filter(|(_, it)| it.cents <= dearest) {
             let Some(payment) = view.listed(*number) else { continue };
+            // If she is the payer's heir she repays herself, and her history lists that as outgoing.
+            if entry.direction != Direction::In && payment.payee != her_address {
+                continue;
+            }
             // An heir or the agency may have repaid for the payer.
             let debtor = payment.repays.map_or(payment.payer, |repays| repays.send.account);
             if let Some(group) = groups.get_mut(&(debtor, face(&payment))) {
