@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_device::Lookup;
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{BlockId, Body, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_sync::Config;
 
@@ -272,6 +272,50 @@ fn a_history_says_that_it_is_incomplete_while_one_payer_s_rejected_payments_are_
     assert!(listed(&mesh) < rejected.len() && is_incomplete(&mesh));
     mesh.within(3 * 3600, |mesh| !is_incomplete(mesh));
     assert_eq!(listed(&mesh), rejected.len());
+}
+
+/// The gateway is serving a neighbour already, so it follows that receive as it arrives.
+#[test]
+fn a_rejected_income_is_listed_though_her_other_phone_has_claimed_it_on_a_losing_branch() {
+    for is_beaten in [false, true] {
+        println!("beaten: {is_beaten}");
+        let (mut mesh, neighbour) = (Mesh::new("LGlll"), STRANGER + 1);
+        mesh.chain(&[LEDGER, GATEWAY, neighbour]);
+        mesh.wait(10);
+        let other = mesh.pay(neighbour, GATEWAY, 1);
+        mesh.within(30, |mesh| mesh.is_final(neighbour, &other));
+        mesh.town.pay(STRANGER, 0, BALANCE);
+        let unfunded = mesh.town.send(STRANGER, WALLET, 7);
+        let income = mesh.town.send(0, WALLET, 1);
+        let first = mesh.town.sign(WALLET, Body::Receive { source: income });
+        mesh.town.sign(WALLET, Body::Receive { source: unfunded });
+        if is_beaten {
+            mesh.town.fork(WALLET, &first, true);
+            (0..2).for_each(|_| _ = mesh.town.send(WALLET, 0, 1));
+        }
+        mesh.publish();
+        mesh.wait(30);
+        mesh.join(neighbour, WALLET);
+        mesh.wait(300);
+        assert!(!is_incomplete(&mesh));
+        assert_eq!(mesh.verdict(WALLET, &unfunded), Some(Verdict::Unfunded));
+    }
+}
+
+/// A node repeats no statement that she has had, and a look-up lasts only an hour.
+#[test]
+fn so_is_one_whose_look_up_a_long_cut_has_interrupted() {
+    let mut mesh = Mesh::new("LGl");
+    let loser = lost_send(&mut mesh, STRANGER, WALLET);
+    mesh.town.anchor();
+    mesh.publish();
+    join_by_slow_road(&mut mesh);
+    mesh.within(30, |mesh| is_incomplete(mesh));
+    mesh.cut_off(WALLET);
+    mesh.wait(3700);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(300, |mesh| !is_incomplete(mesh));
+    assert_eq!(mesh[WALLET].payment(&loser), Some(Judgement::DEAD));
 }
 
 fn is_incomplete(mesh: &Mesh) -> bool {

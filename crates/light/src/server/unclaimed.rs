@@ -78,12 +78,25 @@ impl Unclaimed {
             self.add(lattice, send);
         }
         if lattice.losers() > 0 {
+            self.restore_rejected(lattice, payee);
             let is_rejected = |at: &Ref| !matches!(lattice.status(*at).verdict, Verdict::Applied | Verdict::Waiting);
             let claims = lattice.unanchored(payee).iter().rev().take(SEARCHED_BLOCKS).copied().filter(is_rejected);
             sends
                 .extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
         }
         sends.into_iter().map(|send| lattice.id(send)).collect()
+    }
+
+    /// Any receive takes its send out of the index. If that receive has lost, nothing else names a send that has moved nothing.
+    fn restore_rejected(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) {
+        for at in lattice.others(payee).rev().take(SEARCHED_BLOCKS) {
+            if let Some(send) = lattice.source(at, &lattice.record(at))
+                && lattice.status(send).is_final
+                && lattice.moved(send) == 0
+            {
+                self.add(lattice, send);
+            }
+        }
     }
 
     /// The final payments to an account that have moved nothing, and that it has not claimed. The latest come first.

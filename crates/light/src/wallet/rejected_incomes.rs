@@ -3,6 +3,8 @@
 //! No leaf has those. A certified node's statement names the latest few, and counts them all. If there are more, the wallet
 //! reads their ids in pages, in order of id since nodes have no other order in common. It repeats that until a whole pass
 //! finds none that the history lacks.
+//!
+//! A node does not repeat a statement. So a pass is also made if the look-up of a named payment was put off, or has expired.
 
 use std::time::Duration;
 
@@ -50,10 +52,11 @@ impl LightWallet {
         self.look_up_rejected(clock, &statement.rejected);
     }
 
-    /// Whether the history has room for rejected payments that no statement names, and may lack some.
+    /// Whether the history has room for more rejected payments, and may lack some.
     pub(super) fn may_lack_rejected_incomes(&self) -> bool {
         let RejectedIncomes { unnamed, checked, .. } = self.rejected_incomes;
-        unnamed > 0 && unnamed != checked && !self.has_history_overflowed()
+        let lacks_named = self.debts.rejected_incomes().iter().any(|send| self.payments.get(send).is_none());
+        (lacks_named || unnamed > 0 && unnamed != checked) && !self.has_history_overflowed()
     }
 
     /// The next page to ask for, once the payments of the last one have been looked up.

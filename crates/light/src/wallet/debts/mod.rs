@@ -169,6 +169,11 @@ impl KnownDebts {
         if self.losers.contains_key(&send) { None } else { Some(self.apply(DebtRecord::Loser(send, after))) }
     }
 
+    /// The newest statement's [`Statement::rejected`].
+    pub fn rejected_incomes(&self) -> &[BlockId] {
+        &self.statement.1.rejected
+    }
+
     /// See [`DebtRecord::BranchRead`].
     pub fn has_read(&self, tip: &BlockId) -> bool {
         self.read_branches.contains(tip)
