@@ -27,7 +27,7 @@ Independent tests of the core and of the clients found these on real processes. 
 
 **Fix.** A start waits if the guard names any send that the wallet log has neither batched nor claimed. The case is `second_restore_forgets_the_guarded_batch`.
 
-**Cost.** If she has overruled that wait, each restart begins it again until the send has come.
+**Cost.** Each restart began an overruled wait again, until [a later fix](losses-after-a-restore.md#a-restart-undid-her-overrule).
 
 ## A served sale was new again once her receive of it had lost
 **Seen.** A restored stall forked, and the branch with her receive came back and lost. She claimed the sale again, and her till accepted it for a new request.

@@ -338,3 +338,97 @@ fn a_stall_whose_guard_names_a_lost_batch_denies_none_of_it_and_tells_no_balance
         assert!(mesh[STALL].has_compared());
     }
 }
+
+fn start_with_guard(mesh: &mut Mesh, disk: MemoryDisk, guard: &MemoryDisk) {
+    mesh.start_from(STALL, disk);
+    mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+}
+
+#[test]
+fn a_restart_does_not_undo_her_overrule_of_the_wait_for_a_lost_batch_but_a_second_restore_does() {
+    for kinds in KINDS {
+        let (mut mesh, guard) = (village(kinds), MemoryDisk::default());
+        mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+        assert!(mesh[STALL].keep_all());
+        let old = mesh.backup(STALL);
+        mesh.cut_off(PAYERS[1]);
+        let sale = buy(&mut mesh, PAYERS[0], 30);
+        for is_restored in [true, false, true] {
+            let disk = if is_restored { old.copy() } else { mesh.backup(STALL) };
+            start_with_guard(&mut mesh, disk, &guard);
+            mesh.join(STALL, PAYERS[1]);
+            mesh.within(130, |mesh| mesh[STALL].may_sign());
+            assert_eq!(mesh[STALL].has_compared(), !is_restored, "{kinds}");
+            if is_restored {
+                assert_eq!(mesh[STALL].given_up_sales(), []);
+                mesh.within(130, |mesh| mesh[STALL].can_give_up_income());
+                assert!(mesh[STALL].overrule_wait().unwrap());
+            }
+            assert_eq!(mesh[STALL].given_up_sales(), [sale], "{kinds}");
+        }
+    }
+}
+
+/// A batched sale of 30 cents loses for good, and its payer stays away. The stall is restored with her guard, and counts that loss.
+fn stall_with_a_loss_in_a_lost_batch(kinds: &str) -> (Mesh, MemoryDisk) {
+    let (mut mesh, guard, payer) = (village(kinds), MemoryDisk::default(), PAYERS[0]);
+    mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+    assert!(mesh[STALL].keep_all());
+    let [old_stall, old_payer] = [STALL, payer].map(|node| mesh.backup(node));
+    let sale = buy(&mut mesh, payer, 30);
+    mesh.start_from(payer, old_payer);
+    mesh.chain(&[LEDGER, GATEWAY, payer]);
+    mesh.within(130, |mesh| mesh[payer].may_sign());
+    let rival = mesh.pay(payer, GATEWAY, BALANCE - 1);
+    mesh.within(30, |mesh| mesh.is_final(GATEWAY, &rival));
+    mesh.cut_off(payer);
+    start_with_guard(&mut mesh, old_stall, &guard);
+    mesh.join(GATEWAY, PAYERS[1]);
+    mesh.within(200, |mesh| mesh.verdict(GATEWAY, &sale) == Some(Verdict::Lost));
+    mesh.join(GATEWAY, STALL);
+    mesh.within(200, |mesh| mesh[STALL].has_compared() && money(mesh).lost == 30);
+    assert!(!mesh.is_claimed(STALL, &sale));
+    mesh.wait(30);
+    (mesh, guard)
+}
+
+#[test]
+fn a_loss_in_a_lost_batch_counts_throughout_a_change_of_role() {
+    for kinds in ["LGFFF", "LGlll"] {
+        println!("{kinds}");
+        let (mut mesh, guard) = stall_with_a_loss_in_a_lost_batch(kinds);
+        assert!(mesh[STALL].keep_all());
+        mesh.change_role(STALL);
+        mesh[STALL].open_guard(guard, &[]).unwrap();
+        mesh.delay(GATEWAY, STALL, Duration::from_millis(1500));
+        mesh.join(GATEWAY, STALL);
+        mesh.throughout(130, |mesh| !mesh[STALL].has_compared() || money(mesh).lost == 30);
+        assert!(mesh[STALL].has_compared());
+    }
+}
+
+#[test]
+fn a_loss_that_the_guard_still_names_holds_up_no_restart() {
+    for kinds in ["LGFFF", "LGlll"] {
+        let (mut mesh, guard) = stall_with_a_loss_in_a_lost_batch(kinds);
+        let paid = mesh.pay(STALL, GATEWAY, 5);
+        mesh.within(30, |mesh| mesh.is_final(STALL, &paid));
+        assert!(mesh[STALL].keep_all());
+        let disk = mesh.backup(STALL);
+        start_with_guard(&mut mesh, disk, &guard);
+        mesh.join(PAYERS[1], STALL);
+        mesh.within(60, |mesh| mesh[STALL].has_compared());
+        assert_eq!((money(&mut mesh).lost, mesh[STALL].given_up_sales()), (30, Vec::new()), "{kinds}");
+    }
+}
+
+/// An expected failure: a light wallet's history forgets the payments that have brought nothing, unless she has claimed them.
+#[test]
+#[should_panic(expected = "her limit is free again")]
+fn a_loss_in_a_lost_batch_outlasts_a_full_history() {
+    let (mut mesh, _) = stall_with_a_loss_in_a_lost_batch("LGlll");
+    mesh.configure(STALL, Config { light_history: 8, ..Config::DEFAULT });
+    (0..20).for_each(|_| _ = mesh.pay(GATEWAY, STALL, 1));
+    mesh.wait(130);
+    assert_eq!(money(&mut mesh).lost, 30, "her limit is free again");
+}

@@ -92,7 +92,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// Waits if the wallet log lacks the `last` send that she has batched, or others that are still `unclaimed`.
-    /// Only a loss that is new to the wallet log can have taken any later sales with it.
+    /// If the wallet log knows of the loss, an earlier run has begun that wait, and this folder says whether it has ended.
     fn await_lost_batch(&mut self, last: Option<Hash>, unclaimed: &[BlockId]) -> io::Result<()> {
         if last.is_none() && unclaimed.is_empty() {
             return Ok(());
@@ -105,8 +105,6 @@ impl<D: Disk> Device<D> {
         }
         if !unlogged.is_empty() {
             self.lost_sales = LostSales::Batch;
-        }
-        if !unlogged.is_empty() || !unclaimed.is_empty() {
             self.await_income();
         }
         Ok(())
@@ -137,7 +135,15 @@ impl<D: Disk> Device<D> {
         };
         guard.lost_batch.retain(|send| !is_back(send));
         if guard.written != Some(guard.record) || guard.logged != account.owner.last_logged() {
-            guard.receives.batch = guard.lost_batch.iter().chain(account.owner.batch()).copied().collect();
+            // She signs no receive of a lost batch's send that has moved nothing, so another restore would forget that loss.
+            let is_unclaimed_loss = |send: &&BlockId| {
+                let view = self.role.view();
+                let is_unclaimed = view.payment(send).is_some_and(|it| it.claimed_at.is_none());
+                is_unclaimed && is_back(send) && view.owing(send).owed > 0
+            };
+            let batch = account.owner.batch();
+            let losses = guard.receives.batch.iter().filter(|send| !batch.contains(send)).filter(is_unclaimed_loss);
+            guard.receives.batch = guard.lost_batch.iter().chain(batch).chain(losses).copied().collect();
         }
     }
 

@@ -89,6 +89,7 @@ pub(crate) fn observe(
     if entry.direction != Direction::In {
         return observation;
     }
+    let may_be_backdated = || owner.may_be_backdated(view, &view.id_of(number), &payment);
     match claimed_at {
         Some(seq) => {
             // A batch is in order of payer, which would shuffle a day's sales.
@@ -99,6 +100,9 @@ pub(crate) fn observe(
             if entry.relied_on < entry.cents {
                 let send = view.id_of(number);
                 let mut relied_on = owner.recovered_when_claimed(&send);
+                if relied_on == Some(entry.cents) && may_be_backdated() {
+                    relied_on = Some(moved);
+                }
                 // That record may have been lost with a disk.
                 if relied_on.is_none() && verdict != Verdict::Applied {
                     relied_on = view.most_ever_moved(&send);
@@ -106,7 +110,7 @@ pub(crate) fn observe(
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
-        None if is_rejected && owner.may_have_served(view, &view.id_of(number), &payment) => {
+        None if is_rejected && owner.may_have_served(view, &view.id_of(number), &payment) && !may_be_backdated() => {
             observation.is_due = moved > 0 && owner.is_due(&view.id_of(number));
             observation.relied_on = owing.owed.saturating_add(owing.repaid).saturating_add(moved);
         }

@@ -44,10 +44,18 @@ impl Owner {
 
     /// Whether a lost disk may have accepted this rejected payment. No receive need show that she has handed over goods for it.
     pub(crate) fn may_have_served(&self, view: &dyn View, send: &BlockId, payment: &Payment) -> bool {
+        self.lost_batches.contains(send) || self.predates_lost_disk(view, payment)
+    }
+
+    /// Whether only its date says so, and it is not final. It does not count as lost yet, since a cheat can backdate any
+    /// number of provisional losers, and she could not write those off.
+    pub(crate) fn may_be_backdated(&self, view: &dyn View, send: &BlockId, payment: &Payment) -> bool {
+        !payment.shown().is_final && !self.lost_batches.contains(send) && self.predates_lost_disk(view, payment)
+    }
+
+    fn predates_lost_disk(&self, view: &dyn View, payment: &Payment) -> bool {
         let earliest = super::day_of(view, payment).map(Day::start).or(payment.minute);
-        let is_earlier = earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none();
-        // A cheat can backdate any number of provisional losers.
-        self.lost_batches.contains(send) || is_earlier && payment.shown().is_final
+        earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none()
     }
 
     /// She is claiming this send. Some checks spare a claimed payment, but her own claim is no evidence for it.
