@@ -39,7 +39,7 @@ pub struct Summary {
     pub agency: Address,
     /// Set on a light wallet.
     pub light: Option<Light>,
-    /// Missing after each start until this device has caught up, since it could be wrong.
+    /// Missing after each start until this device has caught up, since it could be wrong. A closed account has none to wait for.
     pub money: Option<Money>,
     /// Until then, the balance that its disk shows, if it shows one. It may be out of date.
     pub last_known_balance: Option<u64>,
@@ -61,7 +61,7 @@ pub struct Summary {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub unsaved: Option<Unsaved>,
-    /// Whether the owner's own key has signed two blocks with one sequence number.
+    /// Whether the account has two blocks with one sequence number. One of them may be the ledger's closing block.
     pub forked: bool,
     /// `good`, or why payees find the owner's provisional money risky: `conflict`, `arrears`, `cheat` or `closed`.
     pub standing: &'static str,
@@ -183,6 +183,9 @@ pub struct HistoryEntry {
     pub withheld: bool,
     /// Whether the advice is `wait` because the ledger is in reach, or was in the last minute. That lasts at most 60 s.
     pub awaits_finality: bool,
+    /// Whether the advice is `risky`, and a restored wallet cannot tell if this payment is within the limit, since it lacks the
+    /// amount of an earlier sale. That lasts until the sale comes back, or the owner overrules the wait for it and sets her limit.
+    pub lacks_a_sale: bool,
     /// Whether `payer_standing` is anything but `good`.
     pub payer_forked: bool,
     /// `good`, or why the payer's provisional money is risky now. `conflict`: her key was used on two phones, and is not cleared
@@ -297,7 +300,9 @@ impl<'a> View<'a> {
             full_node_in_reach: destination.is_some(),
             certified_node_in_reach: destination.is_some_and(|it| it.is_trusted()),
         };
-        let (money, last_known) = if self.has_compared() { (account.money, None) } else { (None, account.money) };
+        // Nobody links to a closed wallet, so it would never catch up.
+        let is_known = self.has_compared() || account.flag == Some(Flag::Closed);
+        let (money, last_known) = if is_known { (account.money, None) } else { (None, account.money) };
         // A balance that lacks blocks in her wallet log may be one that she was never shown.
         let last_known = last_known.filter(|_| !device.owner().is_some_and(|owner| owner.has_unheld_blocks()));
         let proved = account.proved_balance;
@@ -388,6 +393,7 @@ impl<'a> View<'a> {
             claimed: state.claimed,
             withheld: is_withheld,
             awaits_finality: row.awaits_finality,
+            lacks_a_sale: row.lacks_a_sale,
             payer_forked: state.payer_flag.is_some(),
             payer_standing: Flag::name_or_good(state.payer_flag),
             covered: trace.map(|trace| trace.funds.settled),

@@ -48,7 +48,7 @@ pub struct Summary {
     pub has_waiting_send: bool,
     /// If one of her payments is not saved, why that is.
     pub unsaved: Option<Unsaved>,
-    /// Whether her own key has signed two blocks with one sequence number.
+    /// Whether her account has two blocks with one sequence number.
     pub is_forked: bool,
     /// Why payees find her provisional money risky, if they do.
     pub flag: Option<Flag>,
@@ -90,6 +90,8 @@ pub struct Row {
     pub is_withheld: bool,
     /// Whether the advice is to wait because the ledger may well decide it within seconds.
     pub awaits_finality: bool,
+    /// Whether it is risky, and [`Facts::lacks_a_sale`] is a reason.
+    pub lacks_a_sale: bool,
 }
 
 impl<'a> Page<'a> {
@@ -217,6 +219,9 @@ impl<'a> Page<'a> {
             awaits_finality: matches!(advice, Some((_, Advice::Wait)))
                 && !state.status.is_final
                 && self.owner.expects_finality(&id),
+            lacks_a_sale: matches!(advice, Some((_, Advice::Risky)))
+                && !state.status.is_final
+                && !self.unknown_sales.is_empty(),
         }
     }
 

@@ -109,6 +109,9 @@ pub(super) fn history(payments: &Value) -> String {
             stage if payment["check"] == "outdated" => {
                 format!("{stage}, but its proof is old and no certified node has checked it")
             }
+            stage if payment["lacks_a_sale"] == true => {
+                format!("{stage}, but it may be over the limit, since the amount of an earlier sale is not known")
+            }
             stage if payment["check"] == "unchecked" => format!("{stage}, and no certified node has checked it"),
             stage if payment["verdict"] == "waiting" || payment["confirmed"].is_u64() => {
                 format!("{stage}, confirmed by a certified node but not proved")

@@ -172,6 +172,7 @@ check-maybe-claimed = قد تكون هذه دفعة قديمة استلمتها 
 check-covered = مغطّى بمال نهائي: { $covered }
 check-within-limit = ضمن حدّك: { $held } من { $limit }
 check-over-limit = تجاوزت حدّك: { $held } من { $limit }
+check-lacks-a-sale = قد يتجاوز هذا حدّك: فقد هاتفك مبلغ عملية بيع سابقة. إن لم تعد، فاضغط «لا أستطيع الانتظار» عندما يظهر، ثم احفظ حدّك من جديد.
 check-lost = يشمل ذلك { $lost } خسرتها
 check-other-amount = أنت طلبت { $asked }
 check-maybe-old = ربما سلّمت بضاعة مقابل هذه الدفعة من قبل. ابحث عن علامتها على هاتف الزبون.

@@ -187,6 +187,7 @@ check-maybe-claimed = This may be an old payment that you have had already
 check-covered = Backed by final money: { $covered }
 check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
+check-lacks-a-sale = This may be over your limit: your phone has lost the amount of an earlier sale. If that sale does not come back, tap “I cannot wait” when you see it, and then save your limit again.
 check-lost = That includes { $lost } that you lost
 check-other-amount = You asked for { $asked }
 check-maybe-old = You may have handed over goods for this already. Look for its mark on the customer’s phone.

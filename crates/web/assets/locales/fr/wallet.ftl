@@ -187,6 +187,7 @@ check-maybe-claimed = C’est peut-être un ancien paiement que vous avez déjà
 check-covered = Couvert par de l’argent définitif : { $covered }
 check-within-limit = Dans votre limite : { $held } sur { $limit }
 check-over-limit = Au-delà de votre limite : { $held } sur { $limit }
+check-lacks-a-sale = Votre limite est peut-être dépassée : votre téléphone a perdu le montant d’une vente précédente. Si elle ne revient pas, touchez « Je ne peux pas attendre » quand ce bouton apparaît, puis enregistrez de nouveau votre limite.
 check-lost = Dont { $lost } que vous avez perdus
 check-other-amount = Vous avez demandé { $asked }
 check-maybe-old = Vous avez peut-être déjà remis la marchandise pour ceci. Cherchez sa marque sur le téléphone du client.
