@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { LIGHT, ask, headline, market } from "./market.js";
 import { sees, tap, until } from "./rig.js";
 
@@ -57,6 +58,41 @@ for (const how of ["control: in the same tab", "in a second tab after a restart"
     assert.deepEqual([first, await headline(till)].sort(), ["Earlier sale", "Hand it over"]);
   });
 }
+
+test("two visible tabs that get the answer at once hand a sale over once", async (t) => {
+  const { stall, resident, till } = await market(t, LIGHT);
+  const second = await till.context().newPage();
+  await second.goto(stall.link);
+  for (let round = 0; round < 8; round++) {
+    const code = await ask(till, "1");
+    await second.goto(till.url());
+    await sees(second, ".note", "Not paid yet");
+    const held = [];
+    await till.context().route("**/v1/requests/*", async (route) => {
+      const response = await route.fetch();
+      const isAnswer = route.request().frame().url().includes("#/sale") && (await response.json()).advice === "accept";
+      if (isAnswer && held.length < 2) await new Promise((release) => held.push(release) === 2 && held.forEach((go) => go()));
+      await route.fulfill({ response });
+    });
+    await resident.payCode(code);
+    await until(() => held.length === 2);
+    await sleep(1500);
+    for (const tab of [till, second]) await sees(tab, ".banner h2", /Hand it over|Earlier sale/);
+    assert.deepEqual([await headline(till), await headline(second)].sort(), ["Earlier sale", "Hand it over"]);
+    await till.context().unrouteAll({ behavior: "wait" });
+  }
+});
+
+test("a payment that is risky for want of an earlier sale's amount says so", async (t) => {
+  const { stall, resident, till } = await market(t, LIGHT);
+  const { id } = await resident.pay(stall, 300);
+  const entry = await until(() => stall.call(`history/${id}`));
+  const json = { ...entry, stage: "provisional", can_flip: true, advice: "risky", lacks_a_sale: true };
+  await till.route("**/v1/history/*", (route) => route.fulfill({ json }));
+  await till.locator(".history a", { hasText: "3.00" }).tap();
+  await sees(till, ".checks", "has lost the amount of an earlier sale");
+  assert.equal(await till.getByText("Within your limit").count(), 0);
+});
 
 for (const [how, limit, first, last] of [["control: within her limit", 10_000, "Wait", "Hand it over"], ["above her limit", 1000, "Risky", "No longer risky"]]) {
   test(`a sale that she has put off until it is final is not called served (${how})`, async (t) => {

@@ -13,7 +13,7 @@ use crate::settled_blocks::{first_page, logged_chain};
 use crate::{Device, Message, NoteMessage};
 
 /// A code for a full node that is behind has so many of the payer's latest blocks.
-const BLOCKS_FOR_FULL_NODE: u32 = 64;
+const BLOCKS_FOR_FULL_NODE: u16 = 64;
 
 impl<D: Disk> Device<D> {
     /// One of the owner's payments, for a payee who holds nothing of its proof. None if that cannot be made now.
@@ -50,7 +50,12 @@ impl<D: Disk> Device<D> {
         {
             return None;
         }
-        let (entries, after) = (self.read_wallet_log().ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE));
+        // Her wallet log lacks the blocks that were settled before a lost disk.
+        if let (None, Some(full)) = (self.role.wallet(), self.full()) {
+            let want = Want { item: Item::Tail(id, BLOCKS_FOR_FULL_NODE), known: None };
+            return Some(Keep { id, evidence: full.supply(&want, self.cx.config.proof_bytes)? });
+        }
+        let (entries, after) = (self.read_wallet_log().ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE.into()));
         let run = first_page(logged_chain(self.network(), entries, after, id))?;
         Some(Keep { id, evidence: Evidence::of_run(run) })
     }

@@ -134,7 +134,10 @@ impl Phone {
         if let (Some(name), Some(day)) = (request.name, request.day) {
             self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
         }
-        if let (Some(sale), checkpoint) = (request.sale(), request.checkpoint) {
+        // A client may ask about a request again by its name alone, which says nothing of the payee's state.
+        if let (Some(sale), checkpoint) = (request.sale(), request.checkpoint)
+            && (checkpoint.is_some() || request.voucher.is_some())
+        {
             self.handle.with(move |device| device.note_payee_checkpoint(sale, checkpoint)).await?;
         }
         if let (Some(sale), Some(amount)) = (request.sale(), request.amount) {

@@ -10,11 +10,25 @@ import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to 
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
+import { fetchSale } from "./till.js";
 import { unfinishedSaleOf, wasLeftRisky } from "./unfinished.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
 const RECHECK_MS = 1000;
+
+/**
+ * A payment, and the unfinished sale that it is for. If two customers have paid one code, that sale is only the first one's.
+ * @param {string} id
+ */
+async function fetchWithSale(id) {
+  const now = await call(`history/${encodeURIComponent(id)}`);
+  const sale = unfinishedSaleOf(now);
+  if (!sale || now.counted_for) return { now, sale };
+  const { advice, payments } = await fetchSale(sale);
+  const isPaidByOthers = advice && !payments.some((counted) => counted.id === now.id);
+  return { now, sale: isPaidByOthers ? undefined : sale };
+}
 
 /** `order` is the key of the order that made the payment, and `repeat` says that the payer's last tap did not. */
 export function payment({ id = "", order, repeat }, screen) {
@@ -22,8 +36,7 @@ export function payment({ id = "", order, repeat }, screen) {
   // Another purchase from a till has a request of its own.
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
-  const refresh = follow(screen, live, () => call(`history/${encodeURIComponent(id)}`), (now) => {
-    const sale = unfinishedSaleOf(now);
+  const refresh = follow(screen, live, () => fetchWithSale(id), ({ now, sale }) => {
     if (sale && now.amount >= Number(sale.amount)) {
       location.replace(toSale(sale));
       return false;
@@ -121,7 +134,8 @@ export function reasons(payment) {
     replay(payment),
     payment.awaits_finality && h("li.care.finality", {}, icon("wait"), t("check-finality")),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
-    payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, movedBy(payment)) }, limit)),
+    payment.lacks_a_sale && h("li.care", {}, icon("warning"), t("check-lacks-a-sale")),
+    payment.can_flip && has && !payment.lacks_a_sale && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, movedBy(payment)) }, limit)),
   ];
   return [
     wordsOf(payment),

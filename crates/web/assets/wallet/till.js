@@ -9,7 +9,7 @@ import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, noteName, noteRisky, shownBefore, unfinished } from "./unfinished.js";
+import { begin, finish, isLastAnswer, noteAnswer, noteName, noteRisky, shownBefore, unfinished } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -23,7 +23,7 @@ const MOST_POINTED_OUT = 3;
 const pathOf = ({ key }) => `requests/${encodeURIComponent(key)}`;
 
 /** @type {(request: Request) => Promise<Sale>} */
-const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount=${Number(request.amount)}` : ""), { method: "PUT" });
+export const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount=${Number(request.amount)}` : ""), { method: "PUT" });
 
 /** @param {?(number | string)} amount */
 export function beginSale(amount) {
@@ -34,8 +34,8 @@ export function beginSale(amount) {
 }
 
 /**
- * `isShared` says that another tab may finish it first.
- * @returns {?{key: string, shownBefore: string[], isShared: boolean}}
+ * `isShared` says that another tab may finish it first, and `answer` is set once this one has.
+ * @returns {?{key: string, shownBefore: string[], isShared: boolean, answer?: string}}
  */
 const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
 
@@ -58,7 +58,8 @@ export const endSale = () => sessionStorage.removeItem("sale");
  */
 function isEarlier(key, payments) {
   const current = currentSale();
-  if (current?.key !== key || (current.isShared && !unfinished(key))) return true;
+  if (current?.key !== key) return true;
+  if (current.isShared && !unfinished(key) && !isLastAnswer(current.answer)) return true;
   return payments.some(({ id }) => current.shownBefore.includes(id));
 }
 
@@ -153,10 +154,11 @@ export function sale(request, screen) {
       doubts(otherAmount(request, whole.amount)),
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
-    for (const { id } of payments) noteShown(id);
+    // If the node loses a sale that still waits, the till must point its payments out.
+    if (advice !== "wait") for (const { id } of payments) noteShown(id);
     if (!document.hidden && (isPast || advice === "accept" || advice === "risky")) {
       if (!isPast) {
-        sessionStorage.setItem("sale", JSON.stringify({ ...currentSale(), isShared: false }));
+        if (unfinished(request.key)) sessionStorage.setItem("sale", JSON.stringify({ ...currentSale(), answer: noteAnswer(request.key) }));
         noteRisky(payments.map(({ id }) => id), advice === "risky");
       }
       finish(request.key);

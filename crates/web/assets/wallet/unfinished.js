@@ -3,7 +3,7 @@
 // The node knows which payments a sale has counted, but not what the owner has seen. A sale that is missing here is taken
 // for a served one, so a loss of the browser's storage never hands goods over twice.
 
-import { recall, remember } from "./state.js";
+import { randomKey, recall, remember } from "./state.js";
 
 /**
  * `name` is the request's name in its code, and `lastShown` the last payment on the screen before the sale began.
@@ -38,6 +38,23 @@ export function noteName(key, name) {
 export function finish(key) {
   if (unfinished(key)) remember("unfinished", all().filter((sale) => sale.key !== key));
 }
+
+/** @type {() => {key: string, answer: string}[]} */
+const answers = () => recall("answers", []);
+
+/**
+ * Records that this tab has answered a sale, and returns a name for that answer. Two tabs can do so at once, since each
+ * sees the other's writes a moment late. Only the last record stays.
+ * @param {string} key
+ */
+export function noteAnswer(key) {
+  const answer = randomKey();
+  remember("answers", [...answers().filter((other) => other.key !== key), { key, answer }].slice(-MOST_UNFINISHED));
+  return answer;
+}
+
+/** @param {string | undefined} answer */
+export const isLastAnswer = (answer) => answers().some((other) => other.answer === answer);
 
 /**
  * The unfinished sale that a payment is for, unless that is rejected. Only an open till counts one, so its note will do.
