@@ -11,6 +11,7 @@ import android.os.Handler;
 import android.view.Gravity;
 import android.view.WindowManager;
 import android.webkit.PermissionRequest;
+import android.webkit.RenderProcessGoneDetail;
 import android.webkit.ValueCallback;
 import android.webkit.WebChromeClient;
 import android.webkit.WebResourceError;
@@ -37,6 +38,13 @@ public final class PageActivity extends Activity implements Runnable {
         super.onCreate(state);
         // Another phone may be scanning this screen.
         getWindow().addFlags(WindowManager.LayoutParams.FLAG_KEEP_SCREEN_ON);
+        createWebView();
+        message = new TextView(this);
+        message.setGravity(Gravity.CENTER);
+        setContentView(message);
+    }
+
+    private void createWebView() {
         web = new WebView(this);
         web.getSettings().setJavaScriptEnabled(true);
         web.getSettings().setDomStorageEnabled(true);
@@ -44,9 +52,6 @@ public final class PageActivity extends Activity implements Runnable {
         web.getSettings().setMediaPlaybackRequiresUserGesture(false);
         web.setWebViewClient(new Navigation());
         web.setWebChromeClient(new Pictures());
-        message = new TextView(this);
-        message.setGravity(Gravity.CENTER);
-        setContentView(message);
     }
 
     @Override protected void onResume() {
@@ -114,6 +119,17 @@ public final class PageActivity extends Activity implements Runnable {
         /** The token is written a moment before the port accepts connections. */
         @Override public void onReceivedError(WebView view, WebResourceRequest request, WebResourceError error) {
             if (request.isForMainFrame()) shown = null;
+        }
+
+        /** Unless this returns true, Android ends the app and its mesh service. It overrides a method of API 26, which Debian lacks. */
+        public boolean onRenderProcessGone(WebView view, RenderProcessGoneDetail detail) {
+            setContentView(message);
+            view.destroy();
+            createWebView();
+            shown = null;
+            cameraRequest = null;
+            photoRequest = null;
+            return true;
         }
     }
 
