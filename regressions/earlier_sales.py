@@ -5,36 +5,10 @@ import time
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.sales import show_request, till, tills_advice
+from rigs.lost_sales import buy, sell_and_restore, serve_doomed_sale
+from rigs.sales import restart_as, show_request, till, tills_advice
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Mesh, Phone, has, pay_often, running, settled, told
-
-
-def buy(payer: Phone, stall: Phone, key: str, cents: int) -> str:
-    need(lambda: "paid" in till(stall, key, cents), "open request")
-    return payer.pay(stall, cents, key, request=show_request(stall, payer, key, cents))
-
-
-def sell_and_restore(mesh: Mesh, name: str, is_batched: bool) -> str:
-    """The cut-off stall sells for 90.00, and restarts with its guard beside `h`, who knows nothing of that sale."""
-    payer, stall, other = mesh[f"p {name} h"]
-    stall.keeps_guard = True
-    stall.back_up()
-    stall.ready()
-    mesh.cut(f"{name}-G")
-    mesh.pass_hours(26 if is_batched else 2)
-    if is_batched:
-        need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-    payer.pay(other, 1)  # the first send after a start has the exact minute
-    mesh.cut(f"h-p h-{name}")
-    sale = buy(payer, stall, "rice", 9000)
-    need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
-    need(lambda: stall.money().get("shown") == GRANT + 9000, "balance")
-    mesh.cut(f"p-{name}")
-    stall.restart("old")
-    mesh.heal(f"h-{name}")
-    stall.ready()
-    return sale
+from rigs.world import GRANT, Phone, has, pay_often, running, settled, told
 
 
 @case
@@ -114,21 +88,8 @@ def lose_a_sale(binary: Path, name: str, mule_has: int) -> tuple[bool, str]:
     folder goes back, with the guard kept, and she catches up. Her limit is 100.00."""
     links = f"p-m m-{name} p-G m-G {name}-G p'-G h-m h-{name}"
     with running(binary, links, grants={"m": mule_has + 1}) as mesh:
-        cheat, copy, customer, stall, honest, gateway = mesh[f"p p' m {name} h G"]
-        stall.keeps_guard = True
-        stall.back_up()
-        stall.ready()
-        mesh.cut(f"p-G m-G {name}-G")
-        mesh.pass_hours(26)
-        need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-        customer.pay(honest, 1)  # the first send after a start has the exact minute
-        cheat.pay(customer, 9000 - mule_has)
-        has(customer, 9000)
-        sale = buy(customer, stall, "rice", 9000)
-        need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
-        copy.see_final(copy.pay(gateway, GRANT))
-        copy.kill()
-        stall.kill()
+        stall, honest, gateway = mesh[f"{name} h G"]
+        sale = serve_doomed_sale(mesh, name, mule_has)
         mesh.heal()
         gateway.see_final(sale)
         stall.restart("old")
@@ -162,13 +123,34 @@ def change_to_a_light_wallet_makes_a_half_paid_sale_risky(binary: Path, trigger:
         half = payer.pay(stall, 200, request=name)
         need(lambda: till(stall, "rice", 500).get("paid"), "part")
         settled(payer, stall)
-        stall.stop()
-        stall.flags += ["--light"] if trigger else []
-        stall.start()
-        stall.ready()
+        restart_as(stall, is_light=trigger)
         stall.see_final(payer.pay(stall, 300, request=name))
         advice = tills_advice(stall, "rice", 500, 30)
         return advice == "accept", f"all is final; the till says {advice}, and the first half {told(stall.entry(half))}"
+
+
+@case
+def change_to_a_light_wallet_calls_an_earlier_income_maybe_claimed(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A full stall's income is settled. She restarts on her own folder, with the trigger with `--light`."""
+    with running(binary, "p-G fs-G p-fs") as mesh:
+        payer, stall = mesh["p fs"]
+        income = payer.pay(stall, 200)
+        has(stall, GRANT + 200)
+        settled(payer, stall)
+        restart_as(stall, is_light=trigger)
+        entry = stall.advice(income)
+        return entry["check"] != "maybe-claimed", f"the history says {told(entry)}"
+
+
+def follow_changes(stall: Phone, cursor: str, seconds: float) -> tuple[str, set[str] | None]:
+    """Returns the next cursor, and the payments that have changed in so long. After a reset any may have."""
+    changed: set[str] = set()
+    is_reset, deadline = False, time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        news = stall.ask(f"changes?since={cursor}&seconds=1")[1]
+        cursor, is_reset = news["cursor"], is_reset or news["reset"]
+        changed |= {it["payment"]["id"] for it in news["changed"]}
+    return cursor, None if is_reset else changed
 
 
 @case
@@ -180,18 +162,36 @@ def changes_leave_a_withdrawn_acceptance_standing(binary: Path, trigger: bool) -
         mesh.pass_hours(0.2)
         payments = pay_often(payer, stall, 1000 if trigger else 16)
         need(lambda: stall.entry(payments[-1]).get("advice") == "accept", "acceptance")
-        cursor, untold = "", set(payments)
-        for seconds, is_lowered in (40, False), (10, True):
-            if is_lowered:
-                assert stall.ask("wallet/limit", {"limit": 0}, method="PUT")[0] == 200
-                assert stall.entry(payments[0])["advice"] == "risky"
-            deadline = time.monotonic() + seconds
-            while time.monotonic() < deadline:
-                news = stall.ask(f"changes?since={cursor}&seconds=1")[1]
-                cursor = news["cursor"]
-                if is_lowered:
-                    untold -= set(payments) if news["reset"] else {it["payment"]["id"] for it in news["changed"]}
+        cursor, _ = follow_changes(stall, "", 40)
+        assert stall.ask("wallet/limit", {"limit": 0}, method="PUT")[0] == 200
+        assert stall.entry(payments[0])["advice"] == "risky"
+        _, changed = follow_changes(stall, cursor, 10)
+        untold = set() if changed is None else set(payments) - changed
         return not untold, f"10 s after all {len(payments)} became risky, the changes have not told of {len(untold)}"
+
+
+@case
+def changes_are_slow_to_tell_of_one_older_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall has been paid 50.00, and has spent it. Then come 1,000 payments of a cent, or 15 in the control.
+    She moves her limit to and fro, which changes only the advice on the first."""
+    with running(binary, "fp-G fs-G fp-fs") as mesh:
+        payer, stall = mesh["fp fs"]
+        mesh.cut("fp-G fs-G")
+        mesh.pass_hours(0.2)
+        large = payer.pay(stall, 5000)
+        has(stall, GRANT + 5000)
+        stall.pay(payer, GRANT + 5000)
+        last = pay_often(payer, stall, 1000 if trigger else 15)[-1]
+        need(lambda: stall.entry(last).get("advice") == "accept", "acceptance")
+        cursor, _ = follow_changes(stall, "", 40)
+        untold = []
+        for limit, advice in (2000, "risky"), (10_000, "accept"):
+            assert stall.ask("wallet/limit", {"limit": limit}, method="PUT")[0] == 200
+            assert [stall.entry(it)["advice"] for it in (large, last)] == [advice, "accept"]
+            cursor, changed = follow_changes(stall, cursor, 8)
+            if changed is not None and large not in changed:
+                untold.append(advice)
+        return not untold, f"after 8 s the changes had not told that it had become {untold}"
 
 
 @case

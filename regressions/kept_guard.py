@@ -5,39 +5,9 @@ import time
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.sales import till
-from rigs.waiting import need, poll
-from rigs.world import GRANT, Mesh, Phone, running
-
-
-def buy(payer: Phone, stall: Phone, key: str, cents: int) -> str:
-    """The stall opens a request, and the payer reads and pays it."""
-    need(lambda: "paid" in till(stall, key, cents), "open request")
-    code = need(lambda: stall.call(f"request?key={key}&amount={cents}"), "code")["text"]
-    request = need(lambda: payer.call("request/read", {"text": code}), "reading")["request"]
-    return payer.pay(stall, cents, key, request=request)
-
-
-def sell_and_restore(mesh: Mesh, name: str, is_batched: bool) -> str:
-    """The cut-off stall sells for 90.00, and restarts with its guard beside `h`, who knows nothing of that sale."""
-    payer, stall, other = mesh[f"p {name} h"]
-    stall.keeps_guard = True
-    stall.back_up()
-    stall.ready()
-    mesh.cut(f"{name}-G")
-    mesh.pass_hours(26 if is_batched else 2)
-    if is_batched:
-        need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-    payer.pay(other, 1)  # the first send after a start has the exact minute
-    mesh.cut(f"h-p h-{name}")
-    sale = buy(payer, stall, "rice", 9000)
-    need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
-    need(lambda: stall.money().get("shown") == GRANT + 9000, "balance")
-    mesh.cut(f"p-{name}")
-    stall.restart("old")
-    mesh.heal(f"h-{name}")
-    stall.ready()
-    return sale
+from rigs.lost_sales import buy, sell_and_restore
+from rigs.waiting import poll
+from rigs.world import GRANT, Mesh, running
 
 
 @case

@@ -116,5 +116,19 @@ def closed_wallet_shows_its_money_as_final(binary, trigger):
         return is_well, f"the two phones and the old one's account show {finals} as final, of {2 * GRANT} cents"
 
 
+@case
+def closed_wallet_tells_no_balance_after_a_restart(binary, trigger):
+    """The old phone has heard that it is closed. With the trigger it then restarts, and nobody links to it."""
+    with running(binary, "o-A h-A") as mesh:
+        old, heir = mesh["o h"]
+        close(mesh, old, heir)
+        need(lambda: old.call("wallet")["standing"] == "closed", "news of the closing")
+        if trigger:
+            old.stop()
+            old.start()
+        shown = poll(old.money, bool, 20).get("shown")
+        return shown == 0, f"she is shown {shown}"
+
+
 if __name__ == "__main__":
     main()

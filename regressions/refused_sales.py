@@ -4,28 +4,21 @@
 import time
 from pathlib import Path
 
-from earlier_sales import buy, sell_and_restore
 from rigs.cases import case, main
+from rigs.lost_sales import buy, sell_and_restore, sign_short_payment
 from rigs.waiting import need, poll
-from rigs.world import GRANT, has, running, told
+from rigs.world import GRANT, running, told
 
 
 def refuse_a_short_payment(binary: Path, name: str, is_slow: bool) -> tuple[bool, str]:
     """A cut-off stall that has never lost a disk is told to refuse 150.00, of which 10.00 is funded.
     With `is_slow` the customer's calendar is before her first start."""
     with running(binary, f"p-m m-{name} p-G m-G {name}-G p'-G h-G h-{name}", grants={"m": 1000}) as mesh:
-        cheat, copy, customer, stall, honest, gateway = mesh[f"p p' m {name} h G"]
+        customer, stall, honest = mesh[f"m {name} h"]
         mesh.cut(f"p-G m-G {name}-G h-G m-{name}")
         customer.calendar_s = -3 * 3600 if is_slow else 0
         mesh.pass_hours(1)
-        loser = cheat.pay(customer, 14_000)
-        poll(lambda: customer.entry(loser))
-        customer.ask(f"history/{loser}/claim", method="POST")
-        has(customer, 15_000)
-        customer.call("request/read", {"text": stall.call("request?key=rice&amount=15000")["text"]})
-        sale = customer.pay(stall, 15_000)
-        copy.see_final(copy.pay(gateway, GRANT))
-        copy.kill()
+        sale = sign_short_payment(mesh, name)
         mesh.cut("G-L")
         mesh.pass_hours(0.1)
         mesh.heal("m-G p-G")
@@ -96,6 +89,24 @@ def lowering_her_limit_turns_risky_into_accept(binary: Path, trigger: bool) -> t
             assert stall.ask("wallet/limit", {"limit": 9500}, method="PUT")[0] == 200
         entry = stall.advice(buy(other, stall, "oil", 9000))
         return entry["advice"] != "accept", f"a second 90.00 gets {told(entry)}"
+
+
+@case
+def sale_of_unknown_size_gives_risky_with_no_reason(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Her guard has given back a receive without its send. In the control she has written that sale off."""
+    with running(binary, "p-s h-s h-p s-G") as mesh:
+        stall, other = mesh["s h"]
+        sell_and_restore(mesh, "s", is_batched=False)
+        if not trigger:
+            mesh.pass_hours(0.1)
+            need(lambda: (stall.call("wallet") or {}).get("can_overrule"), "offer to overrule")
+            assert stall.ask("wallet/overrule", {"confirm": True, "wait": "income"})[0] == 200
+            assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
+        entry = stall.advice(buy(other, stall, "oil", 100))
+        assert entry["advice"] == ("risky" if trigger else "accept"), told(entry)
+        return entry.get(
+            "lacks_a_sale", False
+        ) == trigger, f"1.00 gets {told(entry)}, with {entry.get('lacks_a_sale')=}"
 
 
 if __name__ == "__main__":

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from agency_cases import close, pay_register
 from decisions import clear_different_names, doubts, register
-from earlier_sales import buy
 from exclusions import decide, status
 from rigs.cases import CASES, case, main
+from rigs.lost_sales import serve_doomed_sale, sign_short_payment
 from rigs.programme import Programme
-from rigs.sales import till
+from rigs.sales import restart_as
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Mesh, has, running, settled, told
+from rigs.world import Mesh, running, settled, told
 from shared_phones import PHONE, read_list
 
 CASES.clear()  # those of the files above
@@ -25,21 +25,8 @@ def market(name: str) -> str:
 def lose_batched_sale(mesh: Mesh, name: str, is_final: bool) -> str:
     """A cut-off stall serves 90.00, all but a cent of which a cheat has also spent in town. She is restored with her
     guard, and claims that cent. Unless `is_final`, the gateway has lost its uplink before it hears of the sale."""
-    cheat, copy, customer, stall, honest, gateway = mesh[f"p p' m {name} h G"]
-    stall.keeps_guard = True
-    stall.back_up()
-    stall.ready()
-    mesh.cut(f"p-G m-G {name}-G")
-    mesh.pass_hours(26)
-    need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-    customer.pay(honest, 1)  # the first send after a start has the exact minute
-    cheat.pay(customer, 8999)
-    has(customer, 9000)
-    sale = buy(customer, stall, "rice", 9000)
-    need(lambda: till(stall, "rice", 9000).get("advice") == "accept", "sale")
-    copy.see_final(copy.pay(gateway, GRANT))
-    copy.kill()
-    stall.kill()
+    stall, gateway = mesh[f"{name} G"]
+    sale = serve_doomed_sale(mesh, name, mule_has=1)
     if not is_final:
         mesh.cut("G-L")
     mesh.heal(f"p-G m-G {name}-G")
@@ -84,11 +71,59 @@ def change_to_a_light_wallet_forgets_the_loss(binary: Path, trigger: bool) -> tu
         sale, stall = lose_batched_sale(mesh, "fs", is_final=True), mesh.nodes["fs"]
         need(lambda: stall.money().get("lost") == 8999, "loss")
         settled(stall)
-        stall.stop()
-        stall.flags += ["--light"] if trigger else []
-        stall.start()
-        stall.ready()
+        restart_as(stall, is_light=trigger)
         return sell_again(mesh, "fs", sale)
+
+
+def drown(binary: Path, name: str, uplink_drops: bool) -> tuple[bool, str]:
+    """Her phone drowns, and she is restored at a kiosk. Then the customer comes to town. With the trigger the uplink
+    is down at that moment, and returns. Either way the rejection is final before her next sale."""
+    with running(binary, market(name), grants={"m": 2}) as mesh:
+        mesh.cut(f"h-m h-{name}")
+        sale, (stall, gateway) = serve_doomed_sale(mesh, name, 1), mesh[f"{name} G"]
+        mesh.cut(f"m-{name}")
+        stall.keeps_guard = False
+        stall.restart("empty")
+        mesh.heal(f"{name}-G")
+        stall.ready()
+        need(stall.money, "balance")
+        mesh.cut("G-L" if uplink_drops else f"{name}-G")
+        mesh.heal("p-G m-G")
+        if not uplink_drops:
+            gateway.see_final(sale)
+        mesh.heal(f"{name}-G m-{name}")
+        need(lambda: stall.entry(sale).get("claimed"), "claim")
+        mesh.heal()
+        stall.see_final(sale)
+        poll(lambda: stall.money().get("lost"), bool, 15)
+        return sell_again(mesh, name, sale)
+
+
+@case
+def a_cent_claimed_early_hides_a_final_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return drown(binary, "s", trigger)
+
+
+@case
+def a_cent_claimed_early_hides_it_on_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return drown(binary, "fs", trigger)
+
+
+@case
+def second_restore_forgets_a_counted_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """She is restored with her guard, counts the lost batched sale, and pays somebody. With the trigger the same
+    backup is put back again."""
+    with running(binary, market("s"), grants={"m": 1}) as mesh:
+        sale, (stall, gateway) = serve_doomed_sale(mesh, "s", 0), mesh["s G"]
+        mesh.heal()
+        gateway.see_final(sale)
+        stall.restart("old")
+        need(lambda: stall.money().get("lost") == 9000, "loss")
+        stall.see_final(stall.pay(gateway, 5))
+        stall.restart("old" if trigger else None)
+        stall.ready()
+        poll(lambda: stall.money().get("lost"), bool, 20)
+        return sell_again(mesh, "s", sale)
 
 
 @case
@@ -96,17 +131,10 @@ def lost_disk_makes_a_tagged_refusal_a_loss(binary: Path, trigger: bool) -> tupl
     """She is told to refuse 150.00, and claims the 10.00 that it moved. With the trigger she then loses her disk,
     among the neighbours that have her tag."""
     with running(binary, "p-m m-s p-G m-G s-G p'-G h-G h-s", grants={"m": 1000}) as mesh:
-        cheat, copy, customer, stall, honest, gateway = mesh["p p' m s h G"]
+        stall, honest, gateway = mesh["s h G"]
         mesh.cut("p-G m-G m-s")
         mesh.pass_hours(1)
-        loser = cheat.pay(customer, 14_000)
-        poll(lambda: customer.entry(loser))
-        customer.ask(f"history/{loser}/claim", method="POST")
-        has(customer, 15_000)
-        customer.call("request/read", {"text": stall.call("request?key=rice&amount=15000")["text"]})
-        sale = customer.pay(stall, 15_000)
-        copy.see_final(copy.pay(gateway, GRANT))
-        copy.kill()
+        sale = sign_short_payment(mesh, "s")
         mesh.heal("m-G p-G")
         stall.see_final(sale)
         need(lambda: stall.entry(sale).get("claimed"), "claim")

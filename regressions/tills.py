@@ -8,7 +8,7 @@ from pathlib import Path
 from rigs.cases import case, main
 from rigs.sales import show_request, sign, till
 from rigs.waiting import need, poll
-from rigs.world import GRANT, has, running
+from rigs.world import GRANT, Mesh, Phone, has, running
 
 
 @case
@@ -41,22 +41,30 @@ def restart_lets_an_old_payment_answer_a_new_request(binary: Path, trigger: bool
         return not sale["paid"], f"the second sale has paid {sale['paid']}, and advice {sale['advice']}"
 
 
+def pay_first_part(mesh: Mesh, copy: Phone, forks: bool) -> str:
+    """`p` pays 5.00 of a request for 20.00, which the stall has after a heal. With `forks`, `copy` has paid in town
+    before that. Returns the request's name."""
+    payer, stall, gateway = mesh["p s G"]
+    name = show_request(stall, payer, "rice", 2000)
+    part = payer.pay(stall, 500, request=name)
+    need(lambda: till(stall, "rice", 2000)["paid"] == 500, "first part")
+    if forks:
+        copy.see_final(copy.pay(gateway, 30))
+    copy.kill()
+    mesh.heal()
+    stall.see_final(part)
+    has(stall, GRANT + 500)
+    return name
+
+
 @case
 def repaid_part_leaves_a_sale_that_cannot_be_finished(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A customer pays 5.00 of a request for 20.00, and later the other 15.00. With the trigger the first part loses
     to a send of her other disk, and her wallet repays it."""
     with running(binary, "p-s p-G s-G p'-G") as mesh:
-        payer, copy, stall, gateway = mesh["p p' s G"]
+        payer, copy, stall = mesh["p p' s"]
         mesh.cut("p-G s-G")
-        name = show_request(stall, payer, "rice", 2000)
-        part = payer.pay(stall, 500, request=name)
-        need(lambda: till(stall, "rice", 2000)["paid"] == 500, "first part")
-        if trigger:
-            copy.see_final(copy.pay(gateway, 30))
-        copy.kill()
-        mesh.heal()
-        stall.see_final(part)
-        has(stall, GRANT + 500)
+        name = pay_first_part(mesh, copy, forks=trigger)
         payer.pay(stall, 1500, request=name)
         has(stall, GRANT + 2000)
         sale = poll(lambda: till(stall, "rice", 2000), lambda it: it.get("advice") == "accept", 20)
@@ -74,15 +82,7 @@ def recovered_part_leaves_a_sale_that_cannot_be_finished(binary: Path, trigger: 
         mesh.cut("p-G s-G")
         income = funder.pay(payer, 200)
         need(lambda: payer.entry(income).get("claimed"), "claim")
-        name = show_request(stall, payer, "rice", 2000)
-        part = payer.pay(stall, 500, request=name)
-        need(lambda: till(stall, "rice", 2000)["paid"] == 500, "first part")
-        if trigger:
-            copy.see_final(copy.pay(gateway, 30))
-        copy.kill()
-        mesh.heal()
-        stall.see_final(part)
-        has(stall, GRANT + 500)
+        name = pay_first_part(mesh, copy, forks=trigger)
         payer.see_final(gateway.pay(payer, 1500))
         has(payer, 1500)
         payer.pay(stall, 1500, request=name)

@@ -51,3 +51,11 @@ def sell_and_restart(mesh: Mesh, s: str, cents: int, is_old: bool = True) -> str
     mesh.heal(f"q-{s}")
     stall.ready()
     return payment
+
+
+def restart_as(stall: Phone, is_light: bool) -> None:
+    """A full stall restarts on her own folder, as a light wallet or as she was."""
+    stall.stop()
+    stall.flags += ["--light"] if is_light else []
+    stall.start()
+    stall.ready()

@@ -151,3 +151,34 @@ fn an_old_disk_denies_no_payment_that_it_has_lost() {
 fn nor_does_it_deny_one_with_an_old_guard() {
     assert!(!denies_lost_payment(true), "a saved payment is denied");
 }
+
+/// She pays a cut-off stall twice, and her other phone settles a longer branch in town. She is restored there with her guard.
+/// Returns whether she denies each payment.
+fn denials_after_a_longer_rival_branch() -> [bool; 2] {
+    let (mut mesh, guard) = (Mesh::new("LGll"), MemoryDisk::default());
+    let backup = mesh.backup(PAYER);
+    mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
+    mesh.join(PAYER, STALL);
+    let sends = [500, 700].map(|cents| mesh.pay(PAYER, STALL, cents));
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &sends[1]));
+    mesh.start_from(PAYER, backup);
+    mesh[PAYER].open_guard(guard, &[]).unwrap();
+    (0..3).for_each(|_| _ = mesh.town.send(PAYER, GATEWAY, 1));
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(200, |mesh| mesh[PAYER].may_answer_look_ups());
+    sends.map(|send| {
+        mesh[PAYER].look_up_payment(&send);
+        mesh.wait(10);
+        mesh[PAYER].look_up_payment(&send) == Lookup::Absent
+    })
+}
+
+/// An expected failure: the guard names only her last block.
+#[test]
+#[should_panic(expected = "she denies a saved payment")]
+fn a_restored_payer_whose_other_phone_has_gone_further_denies_no_payment() {
+    let [denies_first, denies_last] = denials_after_a_longer_rival_branch();
+    assert!(!denies_last);
+    assert!(!denies_first, "she denies a saved payment");
+}

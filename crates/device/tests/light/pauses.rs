@@ -264,3 +264,24 @@ fn a_payment_that_a_leaf_has_passed_is_not_outdated_while_the_gateway_s_answer_i
         mesh.is_final(STALL, &first) && mesh.is_final(STALL, &second)
     });
 }
+
+/// An expected failure: a device takes a wake-up that is under 4 s late for a busy processor, and not for a pause.
+#[test]
+#[should_panic(expected = "she accepts spent money")]
+fn a_stall_whose_route_returns_after_five_short_naps_refuses_spent_money() {
+    let is_wary_after_naps_of = |seconds| {
+        let (mut mesh, send) = spent_money();
+        mesh.cut_off(LEDGER);
+        mesh.wait(200);
+        mesh.pause(STALL, 30);
+        show_payment(&mut mesh, &send);
+        for _ in 0..5 {
+            mesh.wait(1);
+            mesh.pause(STALL, seconds);
+        }
+        mesh.wait(1);
+        is_wary(&mut mesh, &send)
+    };
+    assert!(is_wary_after_naps_of(6));
+    assert!(is_wary_after_naps_of(3), "she accepts spent money after 6 s awake");
+}
