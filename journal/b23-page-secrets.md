@@ -16,3 +16,18 @@ A new host name for each start, under `.localhost`, would defeat a service worke
 **Cost.** A browser needs the link after each start, and in each new tab. A locked tab returns to its screen when it gets the link.
 
 **Tests.** `browser/stopped-port.test.js`, and "a retry finds its payment after a restart has changed the token". In the other tests the rig gives open pages the new token.
+
+## Attempts against the service worker
+We built each cure as a small server, and ran it in Chromium 156 after an impostor had left a worker beside a stored order.
+
+| Cure | Who gets the link | The order |
+|---|---|---|
+| The link's answer has `Clear-Site-Data: "storage"`. | The impostor. The node is never asked. | kept |
+| The link opens on a fresh port, whose page fetches that header from the usual one. | The node | **lost** |
+| A new host name under `.localhost`. A frame of the old address was denied its storage. | The node | **lost** |
+| The node answers the browser's check for updates with a worker that removes itself. | The impostor gets the first, and the node the next. | kept |
+| The same, set off by a frame on a fresh port, which first clears the cache. Without that, a worker with `updateViaCache: "all"` stayed. | The node, after a pause of 6 s | kept |
+| That page goes on once its frame has reached the node. | The impostor, whose worker lets the frame through. | kept |
+
+Only the fifth kept both. But the browser chooses when to update a worker, and the sixth shows that the fresh page cannot tell when that has happened. It also needs a second port, which a forwarded port or a firewall would break.
+The two sure cures lose the orders that guard against paying twice. So none was adopted, and the bug is open. The second would do once the orders were kept somewhere else that outlasts the data folder.
