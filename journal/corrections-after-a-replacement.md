@@ -4,8 +4,10 @@
 **Cause.** A correction belonged to one account, and an heir with a record of its own took nothing from the closed one.
 
 **Fix.** Where the heir repeats the members or the place of the closed account's record, it gets that account's corrected value. The two must have one name and no conflicting ID numbers, or the heir must report a lost phone and have the name or the ID number.
-Any other value is a later statement, and counts. A bank account is never inherited.
+Any other value is a later statement, and counts. A bank account is never inherited, nor is a correction to no members.
 
-**Test.** `replacement_phone_drops_a_correction`.
+An independent test found that our first form also took the correction of a stall, and of a namesake whom an officer had told apart. It lost one behind a phone with no record, or beside a closed duplicate. All four are fixed.
+
+**Tests.** `replacement_phone_drops_a_correction`, and four cases in `regressions/heirs_records.py`.
 
 **Cost.** Version 9 of the books rebuilds their index once. A household that has really grown back to its first figure needs another correction.

@@ -5,6 +5,8 @@
 
 **Fix.** The books already keep each record twice. Where the copies differ, the list has both. The agency leaves out what does not decrypt in a list whose signature is good, and the answer and the page say how many (`damaged`).
 
-**Test.** `one_rotten_record_spoils_every_later_list`.
+An independent test found that our first form lost a record whose row number had flipped, and still failed on a flipped type. The copies are now compared by their bytes alone.
+
+**Tests.** `one_rotten_record_spoils_every_later_list`, and two `rotten_row_…`.
 
 **Cost, and what remains.** Making a list reads the records twice. The kiosk's own page does not show the damage. A record that is damaged in both copies before any list has brought it must be entered at the agency.

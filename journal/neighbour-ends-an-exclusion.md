@@ -5,6 +5,8 @@
 
 **Fix.** A decision to pay that names only another household leaves an earlier account's exclusion in force. A decision that reverses an exclusion names its own account too, so the two can be told apart.
 
-**Tests.** `clearing_a_neighbour_ends_an_exclusion`, and `an_exclusion_that_a_new_phone_inherits_ends_only_when_it_is_reversed`.
+A second independent test had the closing take effect between the drawing of the question and its answer, which then passed for a reversal. The pages now send the status that they showed, and such an answer is refused. A program must send `status` for that.
+
+**Tests.** `clearing_a_neighbour_ends_an_exclusion`, `late_answer_about_a_neighbour…`, and `an_exclusion_that_a_new_phone_inherits_ends_only_when_it_is_reversed`.
 
 **Cost.** An exclusion that version 5 to 8 of the books reversed on an heir, beside a neighbour, must be reversed again. Released books are not affected.

@@ -12,5 +12,5 @@ The audit excused every retirement after a new key. A whole audit now fails one 
 On real processes: `larger_rival_of_a_voided_hand_in_is_never_owed` and `repayment_of_a_voided_hand_in_is_paid_in_cash_again`.
 
 **Costs, and what remains.** The books have one more table, and a range's state has one more part while any excess stands.
-- If the books are lost after a file has left a sum out, that sum counts as paid. The chain cannot show whether a file went to the bank, and the other guess would pay twice. A cure would sign each withheld sum into the agency's chain before the file is made, and was not built.
+- If the books are lost after a file has left a sum out, [a person decides](withheld-sum-after-lost-books.md).
 - A retirement whose send the evidence lacks gets a warning. A node drops a voided block that it has no signature for, so an honest agency's claim looks like an invented one. A range has no losing blocks at all.

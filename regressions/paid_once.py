@@ -4,7 +4,7 @@
 import sqlite3
 from pathlib import Path
 
-from agency_cases import close, paid_by, pay_register
+from agency_cases import close, household, next_recall, paid_by, pay_register
 from books_disks import known_at_agency
 from corrections import details_of
 from decisions import clear_different_names, doubts, register
@@ -12,6 +12,7 @@ from exclusions import decide, status
 from rigs.cases import CASES, case, main
 from rigs.console import call, done
 from rigs.programme import Programme
+from rigs.waiting import need
 from shared_phones import PHONE, read_list
 
 CASES.clear()  # those of the files above
@@ -142,6 +143,74 @@ def report_calls_a_paid_row_unpaid(binary: Path, trigger: bool) -> tuple[bool, s
         rows = [(it["amount"], it["state"] != "not-paid") for it in done(office, "GET rounds/1/report.csv").rows()]
         cents = done(office, "GET rounds").json()[0]["cents"]
         return (rows, cents) == ([("50.00", True)] * 2, 10_000), f"the round asks for {cents}, and has paid {rows}"
+
+
+@case
+def guest_of_an_account_closed_to_the_agency_is_called_paid(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal has no phone, and her account is closed to Bilal's. With the trigger his is then closed to the agency."""
+    with Programme(binary) as office:
+        register(office, "bilal", id_number="111222")
+        register(office, "amal", id_number="333444")
+        read_list(office, "bilal", "amal")
+        close(office, "amal", "bilal")
+        decide(office, "amal", True)
+        decide(office, "bilal", False)
+        if trigger:
+            close(office, "bilal", "agency")
+        paid = pay_register(office, "June")
+        left_out = [row["fault"] for row in household(office, "amal")["left_out"]]
+        right = (0, ["closed-to-agency"]) if trigger else (5000, [])
+        return (paid, left_out) == right, f"the programme has paid {paid}, and left her out as {left_out}"
+
+
+@case
+def recalled_account_is_paid_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """An office pays its own file each month. With the trigger Amal's unused account is recalled in between."""
+    with Programme(binary) as office:
+        amal = register(office, "amal")
+        read_list(office, "amal")
+        office.grant(["amal"])
+        if trigger:
+            need(lambda: next_recall(office)["accounts"], "uncollected grant")
+            done(office, "POST recalls", next_recall(office))
+            need(lambda: household(office, "amal")["account"] == "closed", "recall")
+        run = office.grants(f"address,cents\n{amal},6000\n", "June", "--pay", "--skip-faults")
+        paid = paid_by(office, "June")
+        return (run.returncode, paid) == (0, 0 if trigger else 6000), f"it has paid {paid}: {run.stdout}{run.stderr}"
+
+
+@case
+def end_of_a_line_of_duplicates_is_paid_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal is paid at home, and enrols twice in a camp. An officer excludes the first two records, and lets the third
+    be paid in their place. The round is run again. With the trigger she had no ID card the third time."""
+    with Programme(binary) as office:
+        records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
+        for name, place, number in [*records, ("third", "Camp", "" if trigger else "333444")]:
+            register(office, name, name="Amal Said", place=place, id_number=number)
+            read_list(office, name)
+        assert pay_register(office, "June") == 5000
+        decide(office, "first", False)
+        decide(office, "second", False)
+        while status(office, "third") == "doubtful":
+            decide(office, "third", True)
+        paid = pay_register(office, "June")
+        return paid == 5000, f"one programme has paid her {paid}"
+
+
+@case
+def replacement_stops_the_neighbour_whose_number_it_gives(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal enrolled before Bilal, and her lost phone is stopped. With the trigger her new record gives his number."""
+    with Programme(binary) as office:
+        register(office, "old", name="Amal Said", id_number="333444")
+        register(office, "bilal", id_number="111222", phone=PHONE)
+        register(office, "new", name="Amal Said", id_number="333444", lost_phone=True, phone=PHONE if trigger else "")
+        read_list(office, "old", "bilal", "new")
+        close(office, "old", "new")
+        pay_register(office, "June")
+        grants = done(office, f"GET households/{office.address('bilal')}").json()["grants"]
+        return bool(
+            grants
+        ), f"he is {status(office, 'bilal')} with {len(grants)} grants, and she is {status(office, 'new')}"
 
 
 if __name__ == "__main__":

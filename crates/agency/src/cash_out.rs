@@ -23,6 +23,9 @@ pub(crate) const SERIES: Series = Series(*b"\x03kestrel retires money..");
 /// The tag of a batch that was settled in some other way, and has no file.
 pub const SETTLED: u32 = 0;
 
+/// No sequence number gets this high. A retirement that cannot take its payment's number takes a spare one, from the top down.
+const FIRST_SPARE_ORDINAL: u32 = 1 << 31;
+
 /// A stall's [retirement address](retirement_address), and a [`Redemption::ordinal`].
 type Key = (Address, u32);
 
@@ -49,6 +52,17 @@ pub struct Redemption {
     pub ordinal: u32,
     /// The sequence number of the agency's receive.
     pub received: u32,
+}
+
+/// A voided sum that a batch has retired, where the books cannot say whether its file left it out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DoubtfulSum {
+    /// Its place in [`Withheld`].
+    pub row: (u32, u32, Address),
+    /// In cents.
+    pub voided: u64,
+    /// What the stall may be owed of it by now. It has no receive of its own, so `received` is the batch's number.
+    pub held: Redemption,
 }
 
 /// Retirements that were signed together.
@@ -161,13 +175,53 @@ impl CashBook {
             let is_retired = |key: &Key| self.retired.contains_key(key);
             if let Ok(amount) = Amount::try_from(left)
                 && let Some((_, rival)) = self.redemptions.range(keys_of(stall)).rfind(|(key, _)| is_retired(key))
-                && let Some(ordinal) = (0..=u32::MAX).rfind(|ordinal| !is_retired(&(stall, *ordinal)))
+                && let Some(ordinal) = (FIRST_SPARE_ORDINAL..=u32::MAX).rfind(|ordinal| !is_retired(&(stall, *ordinal)))
             {
                 owed.push(Redemption { amount, ordinal, ..*rival });
             }
         }
         owed.sort_unstable_by_key(|redemption| redemption.received);
         owed
+    }
+
+    /// For each stall that would be owed more if files had left its voided sums out, the earliest of those sums.
+    /// `originals` are the tags of the batches for which `withheld` is known to be complete.
+    pub fn doubtful_sums(&self, withheld: &Withheld, originals: &BTreeSet<u32>) -> Vec<DoubtfulSum> {
+        let (balances, mut doubtful) = (self.balances(withheld), Vec::new());
+        for (address, mut rows) in self.voided_rows() {
+            rows.retain(|row @ (_, tag, _), _| !originals.contains(tag) && !withheld.contains_key(row));
+            let shortfall = balances.get(&address).map_or(0, overpaid);
+            let made_good = sum(rows.values().copied()).saturating_sub(shortfall);
+            if let Some((&row, &voided)) = rows.first_key_value()
+                && let Ok(amount) = Amount::try_from(voided.min(made_good))
+                && let Some((_, latest)) = self.redemptions.range(keys_of(address)).next_back()
+            {
+                doubtful.push(DoubtfulSum { row, voided, held: Redemption { amount, received: row.0, ..*latest } });
+            }
+        }
+        doubtful
+    }
+
+    /// By retirement address, what each batch for the bank has retired of payments that a new ledger key has voided.
+    fn voided_rows(&self) -> BTreeMap<Address, Withheld> {
+        let mut rows = BTreeMap::<Address, Withheld>::new();
+        if self.handover.is_none() {
+            return rows;
+        }
+        for batch in self.batches.iter().filter(|batch| batch.tag != SETTLED) {
+            for (key @ (address, ordinal), amount) in batch.retired.iter().filter(|it| self.unbalanced.contains(&it.0))
+            {
+                let voided = amount.cents().saturating_sub(self.handed_in(key));
+                if voided > 0
+                    && *ordinal < FIRST_SPARE_ORDINAL
+                    && let Some(stall) = self.stalls.get(address)
+                {
+                    let cents = rows.entry(*address).or_default().entry((batch.number, batch.tag, *stall)).or_default();
+                    *cents = cents.saturating_add(voided);
+                }
+            }
+        }
+        rows
     }
 
     /// By retirement address, the cents that a stall has handed in beyond its cash. Those that are left out are even.

@@ -418,3 +418,15 @@ fn a_paid_namesake_hides_no_record_that_is_excluded_or_closed_to_the_agency() {
         assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(2).to_string()));
     }
 }
+
+#[test]
+fn an_exclusion_that_a_new_phone_inherits_ends_only_when_it_is_reversed() {
+    let records = ["Amal|1234||", "Bilal|5678|7654321|", "Amal|1234|7654321|"];
+    let (books, _folder) = decided_and_closed(&records, &[(1, false), (3, true)], Some(3));
+    let status = || books.household(&address(3)).unwrap().unwrap().status;
+    assert_eq!(status(), Status::Excluded);
+    for (is_paid, expected) in [(true, Status::Ok), (false, Status::Excluded), (true, Status::Ok)] {
+        books.decide(&address(3), is_paid, 2).unwrap();
+        assert_eq!(status(), expected);
+    }
+}

@@ -66,6 +66,7 @@ impl Agency {
             payees,
             held_back: Default::default(),
             twins: self.twins.clone(),
+            overpaid: Default::default(),
             has_lost_records: false,
             is_screened: false,
             unnamed_from: Some(self.first_seq),

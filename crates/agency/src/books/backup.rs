@@ -29,6 +29,8 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("tag, address", "transfers"),
     ("tag, address", "transfers WHERE currency IS NOT NULL"),
     ("number, tag, address", "withheld"),
+    ("tag", "originals"),
+    ("address, reference", "decided_overpayments"),
     ("id", "changes"),
     ("name", "staff"),
     ("id, time, who", "log"),

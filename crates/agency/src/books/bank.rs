@@ -1,12 +1,12 @@
 //! Whom the bank can pay, the file that it gets, and which files it has paid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::Address;
 use rusqlite::{OptionalExtension, params};
 
 use super::{Books, Error, Household, Result, Status, spelling};
-use crate::cash_out::{Batch, Payout, Withheld};
+use crate::cash_out::{Batch, DoubtfulSum, Payout, Withheld};
 use crate::spreadsheet::{self, Spreadsheet};
 
 impl Household {
@@ -81,7 +81,9 @@ impl Books {
     ) -> Result<Vec<u8>> {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
         let writing = self.db.unchecked_transaction()?;
-        self.check_integrity("transfers")?;
+        for table in ["transfers", "corrections", "bank_accounts", "settings"] {
+            self.check_integrity(table)?;
+        }
         // A row that may have been in a file keeps its sum.
         let withhold = "INSERT OR IGNORE INTO withheld SELECT ?, tag, address, ? FROM transfers
                         WHERE tag = ? AND address = ? AND currency IS NULL";
@@ -113,6 +115,26 @@ impl Books {
             withheld.insert((number, tag, stall.parse().map_err(|_| Error::Damaged)?), cents);
         }
         Ok(withheld)
+    }
+
+    /// Records that a batch's original file has been made from these books.
+    pub fn record_original(&self, tag: u32) -> Result<()> {
+        self.db.execute("INSERT OR IGNORE INTO originals VALUES (?)", [tag])?;
+        Ok(())
+    }
+
+    /// The tags of those batches.
+    pub fn originals(&self) -> Result<BTreeSet<u32>> {
+        self.check_integrity("originals")?;
+        Ok(BTreeSet::from_iter(self.list("SELECT tag FROM originals", [], |row| row.get(0))?))
+    }
+
+    /// Records a person's word on whether the stall has had that cash.
+    pub fn decide_sum(&self, sum: &DoubtfulSum, was_paid: bool) -> Result<()> {
+        let ((number, tag, stall), cents) = (sum.row, if was_paid { 0 } else { sum.voided });
+        let insert = "INSERT OR IGNORE INTO withheld VALUES (?, ?, ?, ?)";
+        self.db.execute(insert, params![number, tag, stall.to_string(), cents])?;
+        Ok(())
     }
 
     /// The name, the bank account and the currency of one row, which cannot change afterwards.

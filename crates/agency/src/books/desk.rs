@@ -3,7 +3,7 @@
 //! Details are encrypted to the agency as they are typed, so a kiosk that is stolen gives away no names. The whole record goes
 //! to the agency as one signed file, by any means. It can be sent as often as one likes.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
 use kestrel_wallet::Identity;
@@ -124,18 +124,17 @@ impl Books {
         let enrolment = kiosk.enrolment.clone().filter(|_| kiosk.is_registrar(network));
         let enrolment = enrolment.ok_or(Error::Refused("not-a-kiosk", "this node is not a kiosk"))?;
         let read = |source: &str| {
-            let query = format!("SELECT id, sealed FROM enrolments {source} WHERE sealed IS NOT NULL");
-            self.list(&query, [], |row| <(u64, Vec<u8>)>::try_from(row)).map(BTreeMap::from_iter)
+            let query = format!("SELECT id, CAST(sealed AS BLOB) FROM enrolments {source} WHERE sealed IS NOT NULL");
+            self.list(&query, [], |row| <(u64, Vec<u8>)>::try_from(row))
         };
-        let (rows, mut copies) = (read("NOT INDEXED")?, read("INDEXED BY copy_of_enrolments").unwrap_or_default());
-        self.set("sent", &rows.last_key_value().map_or(0, |(id, _)| *id).to_string())?;
-        let mut records = Vec::new();
-        for (id, sealed) in rows {
-            // If a record's two copies differ, only the agency's key can tell which is sound.
-            records.extend(copies.remove(&id).filter(|copy| *copy != sealed));
-            records.push(sealed);
-        }
-        let list = SignedList { kiosk: enrolment, time, records };
+        let (mut rows, mut copies) = (read("NOT INDEXED")?, read("INDEXED BY copy_of_enrolments").unwrap_or_default());
+        self.set("sent", &rows.last().map_or(0, |(id, _)| *id).to_string())?;
+        // If a record's two copies differ, only the agency's key can tell which is sound.
+        let listed = BTreeSet::from_iter(rows.iter().map(|(_, sealed)| sealed));
+        copies.retain(|(_, sealed)| !listed.contains(sealed));
+        rows.extend(copies);
+        rows.sort_by_key(|(id, _)| *id);
+        let list = SignedList { kiosk: enrolment, time, records: rows.into_iter().map(|(_, sealed)| sealed).collect() };
         let mut file = postcard::to_extend(&list, MAGIC.to_vec()).expect("plain data always serialises");
         file.extend(kiosk.key.sign(Domain::Books, &sealing::subject(network, &file[..])?).0);
         Ok(file)

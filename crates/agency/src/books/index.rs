@@ -1,6 +1,6 @@
 //! The details that count for each account, kept in the table `households` so that they can be searched.
 //!
-//! They are a function of the account's records, the accounts that are closed to it, and its corrections. So the table can be
+//! They are a function of the account's records, the accounts that are closed to it, and what the agency has said of them. So the table can be
 //! rebuilt at any time, and does not depend on the order in which those arrived.
 
 use kestrel_lattice::debts::MOST_HEIRS;
@@ -108,7 +108,7 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
             stall.details.members = old.details.members;
             Some(Entry { is_inherited: true, ..stall })
         }
-        (Some((own, _)), Some(old)) => Some(with_corrections_of(db, own, &old)?),
+        (Some((own, _)), Some(_)) => Some(with_earlier_corrections(db, &own)?),
         (own, _) => own.map(|(own, _)| own),
     };
     let mut corrections = db.prepare_cached(
@@ -124,27 +124,46 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
 
 /// A household that tells a kiosk again what the agency has corrected on its earlier phone keeps the correction.
 /// Only the members and the place decide what is paid. It is still compared under the earlier phone's other details.
-fn with_corrections_of(db: &Connection, mut heir: Entry, old: &Entry) -> Result<Entry> {
-    let Some((Entry { details: said, .. }, _)) = first_record(db, &old.address)? else { return Ok(heir) };
-    let likeness = Likeness::of(&heir.details);
-    let is_same = |details: &Details| {
-        let other = Likeness::of(details);
-        match likeness.closeness(&other) {
-            [has_name, has_id_number, _] if heir.details.lost_phone => has_name || has_id_number,
-            // A stall's owner may close it to her household's phone.
-            [has_name, ..] => has_name && !likeness.contradicts(&other) && old.details.members > 0,
+fn with_earlier_corrections(db: &Connection, heir: &Entry) -> Result<Entry> {
+    let mut corrected = heir.clone();
+    for old in closed_to(db, &heir.address)?.iter().filter(|old| old.details.members > 0) {
+        let Some(said) = uncorrected(db, old)? else { continue };
+        let is_own = is_earlier_phone(&said, &heir.details) || is_earlier_phone(&old.details, &heir.details);
+        if !is_own || are_told_apart(db, old, heir)? {
+            continue;
         }
-    };
-    if !is_same(&said) && !is_same(&old.details) {
-        return Ok(heir);
+        if said.members != old.details.members && said.members == heir.details.members {
+            corrected.details.members = old.details.members;
+        }
+        if said.place != old.details.place && Phrase::of(&said.place).matches(&Phrase::of(&heir.details.place)) {
+            corrected.details.place.clone_from(&old.details.place);
+        }
     }
-    if heir.details.members == said.members {
-        heir.details.members = old.details.members;
+    Ok(corrected)
+}
+
+/// What a kiosk has recorded of an account, or else of the one whose place it has taken.
+fn uncorrected(db: &Connection, account: &Entry) -> Result<Option<Details>> {
+    let mut address = account.address.clone();
+    for _ in 0..=MOST_HEIRS {
+        if let Some((record, _)) = first_record(db, &address)? {
+            return Ok(Some(record.details));
+        }
+        let Some(earlier) = predecessor(db, &address)? else { break };
+        address = earlier.address;
     }
-    if said.place != old.details.place && Phrase::of(&heir.details.place).matches(&Phrase::of(&said.place)) {
-        heir.details.place.clone_from(&old.details.place);
-    }
-    Ok(heir)
+    Ok(None)
+}
+
+fn is_earlier_phone(old: &Details, heir: &Details) -> bool {
+    let (likeness, other) = (Likeness::of(heir), Likeness::of(old));
+    let [has_name, has_id_number, _] = likeness.closeness(&other);
+    if heir.lost_phone { has_name || has_id_number } else { has_name && !likeness.contradicts(&other) }
+}
+
+fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
+    let mut query = db.prepare_cached("SELECT 1 FROM decisions WHERE address = ? AND is_paid AND instr(twins, ?)")?;
+    Ok(query.exists([&one.address, &other.address])? || query.exists([&other.address, &one.address])?)
 }
 
 /// With its rank.
@@ -159,10 +178,16 @@ fn first_record(db: &Connection, address: &str) -> Result<Option<(Entry, u8)>> {
 
 /// Of the accounts that are closed to this one, the most senior household, or else the most senior stall.
 fn predecessor(db: &Connection, heir: &str) -> Result<Option<Entry>> {
+    Ok(closed_to(db, heir)?.into_iter().min_by_key(|old| old.details.members == 0))
+}
+
+/// The most senior first.
+fn closed_to(db: &Connection, heir: &str) -> Result<Vec<Entry>> {
     let mut query =
         db.prepare_cached(&format!("SELECT {COLUMNS} FROM closings JOIN households USING (address) WHERE heir = ?"))?;
-    let closed = query.query_map([heir], Entry::read)?.collect::<rusqlite::Result<Vec<_>>>()?;
-    Ok(closed.iter().min_by_key(|old| (old.details.members == 0, old.seniority())).cloned())
+    let mut closed = query.query_map([heir], Entry::read)?.collect::<rusqlite::Result<Vec<_>>>()?;
+    closed.sort_by(|one, other| one.seniority().cmp(&other.seniority()));
+    Ok(closed)
 }
 
 fn write(db: &Connection, entry: &Entry) -> Result<()> {

@@ -122,11 +122,13 @@ impl Books {
         if is_paid && household.status == Status::Excluded {
             twins = format!("{twins} {}", household.address);
         }
-        self.db.execute(
+        let db = self.db.unchecked_transaction()?;
+        db.execute(
             "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
             params![household.address, time, is_paid, twins],
         )?;
-        Ok(())
+        index::refresh(&db, &household.address)?;
+        Ok(db.commit()?)
     }
 
     /// The accounts that several kiosks have recorded, and whose own kiosk the books do not know yet.

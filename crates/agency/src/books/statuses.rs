@@ -70,6 +70,8 @@ struct Judging<'a> {
     statuses: Vec<Status>,
     /// For each, the paid successions that it is, or may be a duplicate of.
     originals: Vec<BTreeSet<usize>>,
+    /// For each, the most senior of its unpaid twins, of theirs, and so on.
+    unpaid_lines: Vec<Vec<usize>>,
     /// A stall's owner may have a household too, so the keys of stalls are kept apart.
     first_with: BTreeMap<(Kind, Key), Vec<usize>>,
     first_paid_with: BTreeMap<(Kind, Key), Vec<usize>>,
@@ -92,6 +94,7 @@ impl Statuses {
             guests: facts.guests(&successions),
             statuses: Vec::new(),
             originals: Vec::new(),
+            unpaid_lines: Vec::new(),
             first_with: BTreeMap::new(),
             first_paid_with: BTreeMap::new(),
             first_barred_with: BTreeMap::new(),
@@ -481,15 +484,19 @@ impl Judging<'_> {
                 known.extend(self.successions[duplicate].accounts.iter().map(|entry| entry.address.clone()));
             }
         };
+        let mut line = BTreeSet::new();
+        for &(twin, _) in twins.iter().filter(|(twin, _)| self.statuses[*twin] != Status::Ok) {
+            line.insert(twin);
+            line.extend(&self.unpaid_lines[twin]);
+        }
         let mut originals = BTreeSet::new();
         if self.statuses[at] == Status::Ok {
             originals.insert(at);
-            for &(twin, _) in twins {
-                // A person has let it be paid beside that twin, but may have meant in its place. Another name and ID number
-                // do not rule that out, since a spouse has those too.
-                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful) {
-                    note(at, twin);
-                }
+            // A person has let it be paid beside its twins, but may have meant in their place. Another name and ID number
+            // do not rule that out, since a spouse has those too.
+            for &twin in line.iter().filter(|twin| matches!(self.statuses[**twin], Status::Excluded | Status::Doubtful))
+            {
+                note(at, twin);
             }
         } else {
             // One original of each twin will do, and keeps a long chain of duplicates from taking quadratic time.
@@ -497,6 +504,7 @@ impl Judging<'_> {
             originals.iter().for_each(|original| note(*original, at));
         }
         self.originals.push(originals);
+        self.unpaid_lines.push(line.into_iter().take(MOST_COMPARED).collect());
     }
 }
 

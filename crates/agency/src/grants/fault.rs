@@ -78,6 +78,15 @@ pub enum Fault {
         "held back, since this programme has paid households that the books have lost, and this may be one of them on another account: read every kiosk's latest list again"
     )]
     LostRecords,
+    /// Its payee has had so many cents as grants for missing sends, which have arrived since.
+    #[error(
+        "held back, since that account had a grant of {} for a missing send, which has arrived since: take that off, unless it has been taken off before",
+        crate::spreadsheet::amount(*.0)
+    )]
+    Overpaid(u64),
+    /// Its payee's line of heirs ends at the agency.
+    #[error("held back, since that account or its heir is closed to the agency, so the grant would come straight back")]
+    ClosedToAgency,
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -129,6 +138,8 @@ impl Fault {
             Self::VoidVoucher => "void-voucher",
             Self::DoubtfulHousehold => "doubtful-household",
             Self::LostRecords => "lost-records",
+            Self::Overpaid(_) => "overpaid",
+            Self::ClosedToAgency => "closed-to-agency",
             Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",

@@ -38,6 +38,8 @@ pub struct Round {
     pub is_screened: bool,
     /// See [`crate::books::Books::twins`].
     pub twins: BTreeMap<Address, Vec<Address>>,
+    /// By account, the cents of its grants for missing sends that have arrived since.
+    pub overpaid: BTreeMap<Address, u64>,
     /// See [`crate::books::Books::have_lost_any`].
     pub has_lost_records: bool,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
@@ -78,12 +80,13 @@ impl Round {
         }
 
         let held_back = self.reason_to_hold_back(record, &payments, &matching);
+        let accounts_hold = self.hold_on_account(record, &to);
         let is_enrolled = record.lattice.enrolled(&to).is_some();
         let has_void_voucher = record.lattice.enrolled(&to).is_some_and(|payee| record.lattice.has_void_voucher(payee));
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
             let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
-            match held_back.or_else(|| self.possible_grant_for_send(record, row)) {
+            match held_back.or_else(|| self.possible_grant_for_send(record, row)).or(accounts_hold) {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
@@ -126,6 +129,17 @@ impl Round {
             };
             2 * due.iter().filter(is_repeat).count() > due.len()
         })
+    }
+
+    /// What holds back any programme's rows for an account. A closing that is only ordered may yet lapse.
+    fn hold_on_account(&self, record: &AgencyRecord<impl BlockStore>, to: &Address) -> Option<Fault> {
+        let lattice = record.lattice;
+        let heirs = Succession::of(lattice, &OrderedClosings::default(), to).heirs;
+        let last_heir = lattice.account(heirs.last().unwrap_or(to)).and_then(|account| lattice.heir(account));
+        if last_heir.is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address()) {
+            return Some(Fault::ClosedToAgency);
+        }
+        self.overpaid.get(to).copied().map(Fault::Overpaid)
     }
 
     /// Only the wallet log says which send a grant made good. So once that is lost, any programme's payment may be the one.

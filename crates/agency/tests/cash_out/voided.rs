@@ -1,6 +1,7 @@
 //! Cashing out after a new ledger key has voided payments that were retired.
 
 use kestrel_agency::books::{Books, Details, FILE};
+use kestrel_agency::cash_out::DoubtfulSum;
 use kestrel_lattice::{Checkpoint, Handover, SecretKey, Successor};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -130,18 +131,52 @@ fn first_file(books: &mut Books, town: &Town, is_recorded: bool) -> Vec<u8> {
     books.bank_file(&book.batches()[0], &payouts, &households).unwrap()
 }
 
-/// The chain is the same whether or not the file went before the new key. See journal/voided-cash-outs.md.
+/// The chain is the same whether or not the file went before the new key, so a person says. See journal/voided-cash-outs.md.
 #[test]
-#[should_panic(expected = "it counts as paid")]
 fn a_sum_that_a_file_left_out_is_owed_though_the_books_are_lost() {
     let (mut town, folders) = (town_with_rival(2, 10), [(); 2].map(|()| tempfile::tempdir().unwrap()));
-    let [mut lost, new] = folders.each_ref().map(|folder| books_with_bank_account(folder, &town, "1"));
+    let [mut lost, mut new] = folders.each_ref().map(|folder| books_with_bank_account(folder, &town, "1"));
     first_file(&mut lost, &town, true);
     town.pay(STALL, 0, 30);
     anchor(&mut town);
     let owed = |books: &Books| CashBook::whole(&town.lattice).owed(&books.withheld().unwrap());
     assert_eq!(owed(&lost)[0].amount.cents(), 30);
-    assert_eq!(owed(&new), owed(&lost), "it counts as paid");
+    assert_eq!(doubtful_sums(&lost, &town), []);
+    // A copy says nothing about the original.
+    first_file(&mut new, &town, false);
+    let [sum] = doubtful_sums(&new, &town)[..] else { panic!("it counts as paid") };
+    assert_eq!((sum.held.amount.cents(), owed(&new)), (30, vec![]));
+    new.decide_sum(&sum, false).unwrap();
+    assert_eq!((owed(&new), doubtful_sums(&new, &town)), (owed(&lost), vec![]));
+}
+
+fn doubtful_sums(books: &Books, town: &Town) -> Vec<DoubtfulSum> {
+    CashBook::whole(&town.lattice).doubtful_sums(&books.withheld().unwrap(), &books.originals().unwrap())
+}
+
+#[test]
+fn a_voided_sum_is_held_as_far_as_it_is_made_good_until_it_is_known_to_be_paid() {
+    for is_original_known in [false, true] {
+        let (mut town, folder) = (town_with_rival(2, 10), tempfile::tempdir().unwrap());
+        let books = books_with_bank_account(&folder, &town, "1");
+        let held_and_owed = |town: &Town| -> (u64, u64) {
+            let owed = CashBook::whole(&town.lattice).owed(&books.withheld().unwrap());
+            let held = doubtful_sums(&books, town).iter().map(|sum| sum.held.amount.cents()).sum();
+            (held, owed.iter().map(|it| it.amount.cents()).sum())
+        };
+        assert_eq!(held_and_owed(&town), (0, 0));
+        for (cents, expected) in [(10, (10, 0)), (40, (30, 20))] {
+            town.pay(STALL, 0, cents);
+            anchor(&mut town);
+            assert_eq!(held_and_owed(&town), expected);
+        }
+        if is_original_known {
+            books.record_original(1).unwrap();
+        } else {
+            books.decide_sum(&doubtful_sums(&books, &town)[0], true).unwrap();
+        }
+        assert_eq!(held_and_owed(&town), (0, 20));
+    }
 }
 
 /// Nor did an earlier version record the accounts of a batch.

@@ -86,6 +86,8 @@ fn advice(plan: &Value) -> String {
              upgrade, or is in the list already, add --confirm with the lines that are unpaid",
         ),
         ("paid-other-account", ". To pay both a closed account and its heir, add --confirm with the line"),
+        ("paid-twin", ". If that account really is another household's, add --confirm with the line"),
+        ("overpaid", ". Once an overpaid account's row has the right amount, add --confirm with its line"),
         ("heir-listed", ". If a closed account's row really is a further grant, add --confirm with its line"),
     ];
     let relevant = by_fault.into_iter().filter(|(code, _)| list(&plan["faults"]).any(|row| row["code"] == *code));

@@ -6,7 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, listed, person, save, stage, state, table, tile } from "./parts.js";
 
-/** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, through: number, shown: ?string}} Stall */
+/** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, overpaid: number, through: number, shown: ?string}} Stall */
 /** @typedef {{number: number, time: number, cents: number, state: string}} Batch */
 /** @typedef {{next: {through: number, cents: number}, stalls: number, owed: Stall[], unconfirmed: number, batches: Batch[]}} CashOuts */
 
@@ -60,10 +60,10 @@ function sums({ issued, settled, provisional, unclaimed, forfeited, reserve, owe
 function owedList({ next, stalls, owed }, outcome, draw) {
   if (!stalls) return h("p.soft", {}, t("nothing-owed"));
   /** @type {(stall: Stall, settled: boolean) => Element} */
-  const decision = ({ address, cents, through, shown }, settled) => {
+  const decision = ({ address, cents, held, through, shown }, settled) => {
     const name = settled ? "settled" : "pay-held";
     const onclick = attempt(outcome, async () => {
-      if (confirm(t(`${name}-confirm`, { amount: money(cents) }))) await call("cash-outs", { body: { through, cents, stall: address, settled, shown } }).finally(draw);
+      if (confirm(t(held === "voided" ? `voided-${name}-confirm` : `${name}-confirm`, { amount: money(cents) }))) await call("cash-outs", { body: { through, cents, stall: address, settled, shown } }).finally(draw);
     });
     return h("button.small", { onclick, "data-through": through }, t(`choice-${name}`));
   };
@@ -72,7 +72,7 @@ function owedList({ next, stalls, owed }, outcome, draw) {
     stallLink(stall),
     h("bdi", {}, stall.bank),
     money(stall.cents),
-    stall.held && [stage("rejected", t(`held-${stall.held}`)), h("div.row.choices", {}, decision(stall, true), stall.held !== "no-bank" && decision(stall, false))],
+    stall.held && [whyHeld(stall), h("div.row.choices", {}, decision(stall, true), stall.held !== "no-bank" && decision(stall, false))],
   ];
   const onclick = attempt(outcome, async () => {
     if (!confirm(t("retire-confirm", { amount: money(next.cents) }))) return;
@@ -114,11 +114,16 @@ function batchRow({ number, time, cents, state: name }, outcome, draw) {
  */
 export function payeeTable(stalls) {
   /** @param {Stall} stall */
-  const row = (stall) => [stallLink(stall), h("bdi", {}, stall.bank), money(stall.cents), stall.held && stage("rejected", t(`held-${stall.held}`))];
+  const row = (stall) => [stallLink(stall), h("bdi", {}, stall.bank), money(stall.cents), stall.held && whyHeld(stall)];
   return table(["name", "bank", "amount#", "status"], stalls.map(row));
 }
 
 /** @param {Stall} stall */
 function stallLink({ address, name }) {
   return h("a", { href: `#/household/${address}` }, name ? h("bdi", {}, name) : person(address));
+}
+
+/** @param {Stall} stall */
+function whyHeld({ held, overpaid, through }) {
+  return stage("rejected", t(`held-${held}`, { amount: money(overpaid), batch: `K${through}` }));
 }

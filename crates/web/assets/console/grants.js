@@ -9,7 +9,7 @@ import { attempt, card, failure, field, table, tile } from "./parts.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
-const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records"];
+const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency"];
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.

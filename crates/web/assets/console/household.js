@@ -16,7 +16,7 @@ import { attempt, card, field, listed, nameOf, person, stage, table } from "./pa
 /** @type {Record<string, string>} */
 const STAGES = { collected: "final", forwarded: "final", uncollected: "provisional", sent: "sending" };
 /** @type {Record<string, string>} */
-const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before" };
+const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before", overpaid: "left-out-overpaid" };
 
 /** @param {string} address */
 const accountLink = (address) => h("a", { href: `#/household/${address}` }, person(address));
@@ -37,7 +37,7 @@ export function household([address = ""], watch) {
     if (twin && !twinReport) return;
     const beside = twinReport?.household && h("div.stack.twin", {}, note("care", "warning", t(`doubt-${report.household?.doubt}`)), detailList(twinReport.household));
     /** @param {boolean} pay */
-    const decide = (pay) => h("button.small", { "data-twin": report.household?.twin, onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay, twin: report.household?.twin ?? "" } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
+    const decide = (pay) => h("button.small", { "data-twin": report.household?.twin, onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay, twin: report.household?.twin ?? "", status: report.household?.status } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
     const status = report.household?.status;
     show(who, summary(address, report), beside, status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
     show(paid, grantList(report));

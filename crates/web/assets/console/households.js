@@ -83,7 +83,7 @@ function doubt({ household, twin, replacement }, outcome, draw) {
   const choice = (label, work) => h("button.small", { onclick: attempt(outcome, () => work().finally(draw)) }, t(label));
   /** @param {boolean} pay */
   const decide = (pay) => async () => {
-    await call(`households/${household.address}/decision`, { body: { pay, twin: household.twin ?? "" } });
+    await call(`households/${household.address}/decision`, { body: { pay, twin: household.twin ?? "", status: household.status } });
     return note("good", "yes", t(pay ? "decided-pay" : "decided-exclude", { name: household.details.name }));
   };
   /** @param {Household} record */

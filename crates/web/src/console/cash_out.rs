@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
-use kestrel_agency::cash_out::{Batch, CashBook, Payout, Redemption, SETTLED};
+use kestrel_agency::cash_out::{Batch, CashBook, DoubtfulSum, Payout, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
 use kestrel_lattice::{Address, BlockStore, Lattice};
 use kestrel_node::Device;
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::exports::{CSV, may_export};
+use super::overpayments::Overpayments;
 use super::{Console, SLICE, now, refuse, shown};
 
 const MOST_LISTED: usize = 100;
@@ -77,8 +78,12 @@ struct OwedStall {
     /// Whether the next batch pays it.
     payable: bool,
     /// If not, why: `no-bank`, if it has no bank account or is not in order; `flagged`, if it is flagged or closed, and may owe
-    /// others; or `earlier`, if it paid before the upgrade, and may have had its cash.
+    /// others; `earlier`, if it paid before the upgrade, and may have had its cash; `voided`, if the books cannot say whether
+    /// the file of the batch with the number `through` has paid this sum; or `overpaid`, if it has had a grant for a missing send that
+    /// has arrived since.
     held: Option<&'static str>,
+    /// The cents of such grants.
+    overpaid: u64,
     /// For a call that retires what is held back.
     through: u32,
     /// The same.
@@ -118,6 +123,9 @@ struct Owed {
     flagged: BTreeSet<Address>,
     /// The agency's receives of the payments that it may have settled by hand.
     earlier: BTreeSet<u32>,
+    /// What is held of each is among the redemptions.
+    doubtful: Vec<DoubtfulSum>,
+    overpayments: Overpayments,
 }
 
 /// What the agency owes stalls, and its batches
@@ -183,6 +191,7 @@ pub(super) async fn check(
 /// Retire what is owed, as a batch for the bank
 ///
 /// The body is the list's `next`, so that only what a person has seen is retired. A second call retires nothing.
+/// For a sum that is held as `voided` it only records the decision: unless that is `settled`, the sum is then owed like any other.
 #[utoipa::path(post, path = "/v1/cash-outs", operation_id = "retire", responses(
     (status = 200, description = "It is signed", body = CashOuts),
     (status = 422, description = "Nothing was signed: see `code`"),
@@ -196,6 +205,12 @@ pub(super) async fn retire(
     let owed = console.owed().await?;
     let (batch, redemptions) = owed.unchanged(&wanted)?;
     shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
+    if let Some(&sum) = owed.doubtful_sum(&redemptions[0]) {
+        console.office.books(move |books, _| books.decide_sum(&sum, batch.settled)).await?;
+        return list(State(console)).await;
+    }
+    let overpaid = redemptions.iter().filter(|it| owed.held(it) == Some("overpaid"));
+    let decided = owed.overpayments.of(overpaid.map(|it| it.send.account));
     if !batch.settled && !redemptions.iter().all(|redemption| owed.has_bank(&redemption.send.account)) {
         return Err(refuse("that stall has no bank account in the register, or is not in order", "no-bank"));
     }
@@ -217,6 +232,7 @@ pub(super) async fn retire(
         Ok::<_, Problem>(device.pay_named(&orders)?)
     });
     signed.await??;
+    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
     list(State(console)).await
 }
 
@@ -242,7 +258,14 @@ pub(super) async fn file(
         let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
         return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
     }
-    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await;
+    let file = console.office.books(move |books, _| {
+        let file = books.bank_file(&batch, &payouts, &stalls)?;
+        if is_original {
+            books.record_original(tag)?;
+        }
+        Ok(file)
+    });
+    let file = file.await;
     if is_original && file.is_err() {
         lock(&console.cash.originals).insert(tag);
     }
@@ -272,16 +295,26 @@ impl Owed {
         self.households.get(stall).is_some_and(Household::can_cash_out)
     }
 
+    fn doubtful_sum(&self, redemption: &Redemption) -> Option<&DoubtfulSum> {
+        self.doubtful.iter().find(|sum| sum.held == *redemption)
+    }
+
     /// Why a person must decide about it, if so.
     fn held(&self, redemption: &Redemption) -> Option<&'static str> {
         let stall = &redemption.send.account;
+        if self.doubtful_sum(redemption).is_some() {
+            return Some("voided");
+        }
         if self.earlier.contains(&redemption.received) {
             return Some("earlier");
         }
         if self.flagged.contains(stall) {
             return Some("flagged");
         }
-        if self.has_bank(stall) { None } else { Some("no-bank") }
+        if !self.has_bank(stall) {
+            return Some("no-bank");
+        }
+        if self.overpayments.cents(stall) > 0 { Some("overpaid") } else { None }
     }
 
     /// Those that the bank cannot pay, and then the largest.
@@ -297,6 +330,7 @@ impl Owed {
                 cents: 0,
                 payable: held.is_none(),
                 held,
+                overpaid: self.overpayments.cents(&address),
                 through: 0,
                 shown: None,
             });
@@ -368,10 +402,14 @@ impl Console {
 
     async fn owed(&self) -> Result<Owed, Problem> {
         self.require_agency()?;
-        let withheld = self.office.books(|books, _| books.withheld()).await?;
+        let filing = self.cash.filing.lock().await;
+        let (withheld, mut originals) =
+            self.office.books(|books, _| Ok((books.withheld()?, books.originals()?))).await?;
+        originals.extend(lock(&self.cash.originals).iter());
+        drop(filing);
         let owed = self.with_cash(move |device, book| {
             let owed = book.owed(&withheld);
-            super::has_history(device)?;
+            super::is_up_to_date(device)?;
             if device.awaits_write_off() && !owed.is_empty() {
                 let why = "this node has yet to meet the upgraded ledger, which knows what was handed in before";
                 return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
@@ -379,11 +417,20 @@ impl Console {
             let mut flagged = BTreeSet::from_iter(device.standings().flagged());
             flagged.extend(owed.iter().map(|it| it.send.account).filter(|stall| device.is_closed(stall)));
             let earlier = owed.iter().filter(|it| it.may_be_settled(device.lattice())).map(|it| it.received).collect();
-            Ok((owed, flagged, earlier))
+            Ok((owed, flagged, earlier, book.doubtful_sums(&withheld, &originals)))
         });
-        let (redemptions, flagged, earlier) = owed.await??;
+        let (mut redemptions, flagged, earlier, doubtful) = owed.await??;
+        redemptions.extend(doubtful.iter().map(|sum| sum.held));
+        let overpayments = self.overpayments().await?;
         let stalls = redemptions.iter().map(|redemption| redemption.send.account).collect();
-        Ok(Owed { households: self.checked_households(stalls).await?, redemptions, flagged, earlier })
+        Ok(Owed {
+            households: self.checked_households(stalls).await?,
+            redemptions,
+            flagged,
+            earlier,
+            doubtful,
+            overpayments,
+        })
     }
 
     /// The records of these accounts, each with the bank account that counts.

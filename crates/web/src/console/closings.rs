@@ -92,9 +92,11 @@ pub(super) async fn one(
     Path(account): Path<String>,
 ) -> Result<Json<Closing>, Problem> {
     let account = account.parse()?;
-    let closing =
-        console.handle.with(move |device| has_history(device).map(|()| Closing::of(device, account))).await??;
-    closing.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "that account is not closed"))
+    let closing = console.handle.with(move |device| match Closing::of(device, account) {
+        None => super::is_up_to_date(device).map(|()| None),
+        closing => has_history(device).map(|()| closing),
+    });
+    closing.await??.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "that account is not closed"))
 }
 
 /// The closed accounts, and the orders that wait

@@ -49,8 +49,11 @@ pub(super) struct Recall {
 ))]
 pub(super) async fn balances(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
-    let balances =
-        console.handle.with(|device| may_export(device).map(|()| closing_balances(device.lattice()))).await??;
+    let balances = console.handle.with(|device| {
+        super::is_up_to_date(device)?;
+        may_export(device).map(|()| closing_balances(device.lattice()))
+    });
+    let balances = balances.await??;
     Ok((CSV, console.office.books(move |books, _| balances_report(books, &balances, now())).await?))
 }
 

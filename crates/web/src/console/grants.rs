@@ -109,7 +109,7 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records` or `heir-listed` is held back, and can be
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
@@ -118,6 +118,7 @@ struct BadRow {
     /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the heir's line.
     first_line: Option<u64>,
     /// For `paid-before`, the cents that the programme has paid that account. For `paid-other-account`, the other one.
+    /// For `overpaid`, the cents of its grants for missing sends that have arrived since.
     paid: Option<u64>,
 }
 
@@ -210,6 +211,7 @@ pub(super) async fn pay(
     if total(plan.due_amounts()).cents > reserve {
         return Err(Refusal::TooLittle { balance: reserve }.into());
     }
+    let decided = plan.decided_overpayments(&console, &terms).await?;
     if let Some(programme) = plan.programme {
         let naming = console.naming.lock().await;
         // Somebody else may have started a programme with nearly this name in the meantime.
@@ -225,6 +227,7 @@ pub(super) async fn pay(
             recorded.await?;
         }
     }
+    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
     let run = Run {
         handle: console.handle.clone(),
         grants: plan.due.into(),
@@ -294,7 +297,7 @@ impl BadRow {
     fn of((line, fault): (u64, Fault)) -> Self {
         let (first_line, paid) = match fault {
             Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
-            Fault::PaidBefore(cents) | Fault::PaidOtherAccount(cents) => (None, Some(cents)),
+            Fault::PaidBefore(cents) | Fault::PaidOtherAccount(cents) | Fault::Overpaid(cents) => (None, Some(cents)),
             _ => (None, None),
         };
         Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid }

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use kestrel_agency::PaidGrant;
-use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
+use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Status, Tally};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,8 @@ pub(super) struct HouseholdDecision {
     /// The `twin` that the person was shown, or an empty text for none. A decision to pay is refused if it has another by now.
     /// By default, the first that this node has shown since the last decision.
     twin: Option<String>,
+    /// The `status` that the person was shown. If it is given, a decision to pay reverses no exclusion that has come since.
+    status: Option<Status>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -122,7 +124,7 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
         console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
     let kiosk = list.kiosk;
     let is_closed =
-        console.handle.with(move |device| super::has_history(device).map(|()| device.closing(&kiosk).is_some()));
+        console.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
     let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
     console.share_twins().await?;
@@ -211,6 +213,10 @@ pub(super) async fn decide(
     console.record_closings().await?;
     let address = text.parse()?;
     let household = console.office.books(move |books, _| books.household(&address)).await?;
+    let is_excluded = household.as_ref().is_some_and(|household| household.status == Status::Excluded);
+    if decision.pay && is_excluded && decision.status.is_some_and(|shown| shown != Status::Excluded) {
+        return Err(super::refuse("that household has been excluded meanwhile: look at it again", "now-excluded"));
+    }
     let last_shown = household.map(|household| console.shown_twins.decide(household));
     let shown = decision.twin.or(last_shown).unwrap_or_default();
     console

@@ -14,6 +14,7 @@ mod grants;
 mod households;
 mod kiosks;
 mod mint;
+mod overpayments;
 mod periods;
 mod plan;
 mod programmes;
@@ -280,6 +281,15 @@ fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready"));
     }
     Ok(())
+}
+
+/// After a start its disk may be an old one, which lacks closings and payments, until it has compared that with a peer.
+fn is_up_to_date(device: &Device<Folder>) -> Result<(), Problem> {
+    if !device.may_answer_look_ups() {
+        let why = "this node has just started, and has yet to compare its blocks with a peer's";
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
+    }
+    has_history(device)
 }
 
 /// Refuses a call that has changed nothing.

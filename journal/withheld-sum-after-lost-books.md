@@ -1,0 +1,12 @@
+# Lost books counted a withheld sum as paid
+**Found by** the developer of [the running account](voided-cash-outs.md), and now reproduced on real processes. A new ledger key voided a retired 30.00, and the bank's file left it out. The stall repaid it, the books were lost, and nothing was listed as owed.
+
+**Cause.** Only the books record what a file has left out, and having no such record was taken to mean that the file had paid in full.
+
+**Fix.** The books record each original file that is made from them. A voided sum of any other batch is held as `voided`, as far as the stall has made it good, and stays in the reserve. A person asks the bank, and the answer is stored as that batch's withheld sum.
+A copy of the file decides nothing, since lost books cannot reproduce what was left out. Signing each withheld sum into the agency's chain was rejected: it needs a new kind of block, and no block can show whether the file then went to the bank.
+
+**Tests.** `lost_books_count_a_withheld_sum_as_paid` on real processes, `a_voided_sum_is_held_as_far_as…`, and `a_sum_that_a_file_left_out…`, which was expected to fail and now includes the decision.
+
+**Costs.** The books have one more table. The question is also asked after a plain restart between a batch and its file, and again if the answer is lost too.
+If the bank has paid only a part of the sum, the person calls it settled, and pays the rest by hand.

@@ -1,0 +1,162 @@
+#!/usr/bin/env python3
+"""Sums that the books hold for a person's decision. Each must reach its payee once."""
+
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
+
+from after_recovery import restart_agency
+from agency_cases import paid_by
+from corrections import make_batch, transfers
+from ledger_recovery import NET, equivocate, follow_new_key, name_new_key, notarised, ok, pay_finally, start
+from rigs.cases import CASES, case, main
+from rigs.console import call, carry_list, done, funded_phones, register
+from rigs.programme import Programme
+from rigs.waiting import need, poll
+from rigs.world import GRANT
+
+CASES.clear()  # those of the files above
+
+
+def owed(office: Programme) -> list[tuple[int, str | None]]:
+    return [(row["cents"], row["held"]) for row in done(office, "GET cash-outs").json()["owed"]]
+
+
+def decide_held(office: Programme, settled: bool) -> dict[str, Any]:
+    """Presses a button beside the first sum that is held. Returns what that sent."""
+    row = done(office, "GET cash-outs").json()["owed"][0]
+    decision = {key: row[key] for key in ("through", "cents", "shown")} | {"stall": row["address"], "settled": settled}
+    done(office, "POST cash-outs", decision)
+    return decision
+
+
+@case
+def lost_books_count_a_withheld_sum_as_paid(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A new ledger key voids a stall's retired 30.00, so the batch's file leaves it out. Her wallet then repays it.
+    The agency's node restarts, with the trigger without its books. She must get that cash once."""
+    with notarised(binary, "s-G b-G s'-G2 A-G2", off="s'") as mesh:
+        stall, twin, other, agency, gateway, ledger = mesh["s s' b A G L"]
+        (mesh.folder / "agency").symlink_to(agency.data)
+        office, takes = cast(Programme, SimpleNamespace(dir=mesh.folder)), []
+        done(office, "POST mints", {"name": "reserve", "amount": 10_000})
+
+        def losing_side() -> None:
+            start(twin)
+            pay_finally(twin, agency, 3000)
+            done(office, f"PUT households/{stall.address}", {"name": "Stall", "bank": "111"})
+            need(lambda: owed(office), "row on the page")
+            takes.append(make_batch(office))
+            need(lambda: ledger.call("console")["money"]["redeemed"] and not ledger.status()["provisional"], "finality")
+
+        equivocate(mesh, lambda: gateway.see_final(stall.pay(other, 8000)), losing_side, uplinks="G2-L A-L")
+        for phone in (stall, twin):
+            phone.kill()
+        name_new_key(mesh, gateway, ledger)
+        mesh.heal()
+        follow_new_key(mesh, gateway, other, agency)
+        pay_finally(other, gateway, 1)
+        assert transfers(done(office, takes[0], {})) == []
+        for phone in (stall, twin):
+            phone.start()
+        need(lambda: stall.money().get("final") == GRANT - 11000, "repayment", 60)
+        need(lambda: owed(office) == [(3000, None)], "debt to the stall")
+        agency.stop()
+        for file in agency.data.glob("office.sqlite*") if trigger else []:
+            file.unlink()
+        agency.start()
+        done(office, f"PUT households/{stall.address}", {"name": "Stall", "bank": "111"})
+        listed = poll(lambda: owed(office), bool, 15)
+        if listed != [(3000, "voided" if trigger else None)]:
+            return False, f"the page lists {listed}"
+        if trigger:
+            assert call(office, "POST cash-outs", decide_held(office, settled=False)).code() == "owed-changed"
+        paid = transfers(done(office, make_batch(office), {}))
+        ok(mesh, "export", "whole", *NET, "--data", ledger.data)
+        ok(mesh, "audit", "whole", *NET)
+        return (paid, owed(office)) == ([("Stall", "111", "30.00")], []), f"the bank pays {paid}"
+
+
+def grant_a_missing_send(office: Programme, arrives: bool) -> None:
+    """A household pays a stall 20.00 while their kiosk is cut off, and the agency makes that good."""
+    register(office, "payer")
+    stall = register(office, "stall", bank="111")
+    carry_list(office)
+    funded_phones(office, "payer", "stall")
+    office.stop("kiosk", "stall")
+    office.start("kiosk")
+    send = office.pay("payer", "stall", 2000)
+    office.grants(f"address,cents,reference\n{stall},2000,{send}\n", "Losses", "--pay").check_returncode()
+    if arrives:
+        office.stop("kiosk")
+        office.start("kiosk", uplink=True)
+        need(lambda: office.get("agency", f"payments/{send}").get("final"), "late send")
+
+
+@case
+def late_send_and_its_grant_go_unnoticed_in_a_round(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger the send arrives after its grant. The next round must ask, and the one after that must not."""
+    with Programme(binary) as office:
+        grant_a_missing_send(office, arrives=trigger)
+        full, less = (f"address,cents\n{office.address('stall')},{cents}\n" for cents in (5000, 3000))
+        # Confirming a row that is held back for another reason decides nothing about the send.
+        top_up = f"address,cents,reference\n{office.address('stall')},100,more\n"
+        office.grants(top_up, "May food", "--pay", "--confirm", "2").check_returncode()
+        faults = done(office, "POST grants/check?programme=June", full.encode()).json()["faults"]
+        held = [(fault["code"], fault["paid"]) for fault in faults]
+        office.grants(less if held else full, "June", "--pay", "--confirm", "2").check_returncode()
+        office.grants(full, "Winter", "--pay").check_returncode()
+        paid = [paid_by(office, programme) for programme in ("June", "Winter")]
+        right = ([("overpaid", 2000)], [3000, 5000]) if trigger else ([], [5000, 5000])
+        return (held, paid) == right, f"the dry run holds {held}, and two rounds pay {paid}"
+
+
+@case
+def late_send_and_its_grant_go_unnoticed_in_a_batch(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same for the stall's next two cash-outs."""
+    with Programme(binary) as office:
+        grant_a_missing_send(office, arrives=trigger)
+        office.start("stall", "--light", near="agency")
+        office.pay("stall", "agency", 2000)
+        first = need(lambda: owed(office), "cash-out")
+        if first[0][1]:
+            decide_held(office, settled=True)
+        else:
+            make_batch(office)
+        office.pay("stall", "agency", 1000)
+        second = need(lambda: owed(office), "second cash-out")
+        right = [(2000, "overpaid" if trigger else None), (1000, None)]
+        return first + second == right, f"the page lists {first}, and then {second}"
+
+
+@case
+def cash_out_with_no_bank_account_is_paid_once(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Two households with no bank account cash out. One then gives an account, and the other's sum is retired and
+    granted back. The agency's node restarts after each step, with the trigger on an empty disk."""
+    with Programme(binary) as office:
+        banked, unbanked = register(office, "a"), register(office, "b")
+        carry_list(office)
+        funded_phones(office, "a", "b")
+        office.pay("a", "agency", 1000)
+        office.pay("b", "agency", 2000)
+        need(lambda: len(owed(office)) == 2, "both cash-outs")
+        restart(office, trigger)
+        need(lambda: owed(office) == [(2000, "no-bank"), (1000, "no-bank")], "both sums")
+        decide_held(office, settled=True)
+        office.grant(["b"], 2000, "Returned")
+        done(office, f"PUT households/{banked}", {"name": "a", "members": 1, "bank": "111"})
+        paid = transfers(done(office, make_batch(office), {}))
+        restart(office, trigger)
+        office.grant(["b"], 2000, "Returned")
+        for name, account in (("a", banked), ("b", unbanked)):
+            done(office, f"PUT households/{account}", {"name": name, "members": 1, "bank": "111"})
+        seen = (paid, paid_by(office, "Returned"), owed(office))
+        return seen == ([("a", "111", "10.00")], 2000, []), f"by the bank, by grants, and still owed: {seen}"
+
+
+def restart(office: Programme, loses_disk: bool) -> None:
+    need(lambda: office.get("agency", "status").get("provisional") == 0, "finality")
+    restart_agency(office, loses_disk)
+
+
+if __name__ == "__main__":
+    main()
