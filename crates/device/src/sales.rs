@@ -33,7 +33,7 @@ impl<D: Disk> Device<D> {
     /// Refuses an order for more than is left of its sale. One that a lost disk may have paid is not called unpaid.
     pub fn check_sale(&mut self, order: &Order, earlier: Option<BlockId>, sale: &Sale) -> Result<(), Refusal> {
         let paid = self.sale_paid(sale);
-        if paid.sends.iter().any(|(send, amount)| *amount == order.amount && self.is_saved(send).is_none()) {
+        if paid.sends.keys().any(|send| self.is_saved(send).is_none()) {
             self.check_distinct(order, earlier)?;
         }
         paid.allow(order.amount)

@@ -10,7 +10,7 @@ use kestrel_wallet::history::{Advice, Direction, History, Stage};
 use kestrel_wallet::note::{Note, RequestName};
 use kestrel_wallet::page::{Limit, Page, Row};
 use kestrel_wallet::provenance::Origin;
-use kestrel_wallet::{Check, Readiness, Unsaved};
+use kestrel_wallet::{Check, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -49,7 +49,7 @@ pub struct Summary {
     pub payments: u32,
     /// How many payments to the owner the history cannot list for now. See its `undecided`.
     pub undecided: usize,
-    /// False after each start, until another device has confirmed the owner's last block.
+    /// False after each start, until another device has confirmed the owner's last block, and once the account is closed.
     pub may_sign: bool,
     /// If she may not, what she waits for, as in `GET /v1/status`.
     pub waits_for: Option<&'static str>,
@@ -326,7 +326,7 @@ impl<'a> View<'a> {
             limit: self.limit.cents,
             payments: account.next_number,
             undecided: self.undecided().len(),
-            may_sign: account.readiness == Readiness::Ready,
+            may_sign: device.may_sign(),
             waits_for: account.readiness.waits_for(),
             can_overrule: device.can_overrule(),
             waiting: account.has_waiting_send,

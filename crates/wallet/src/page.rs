@@ -241,6 +241,7 @@ impl<'a> Page<'a> {
         let at_risk = self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved });
         let facts = Facts {
             has_met_peer: self.owner.has_met_peer(),
+            is_closed: self.view.own_flag() == Some(Flag::Closed),
             expects_finality: self.owner.expects_finality(send),
             has_road: self.owner.has_road(),
             is_counted,

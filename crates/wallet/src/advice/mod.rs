@@ -36,6 +36,8 @@ pub struct Facts {
     pub caught_up: bool,
     /// Until a peer has answered, the disk may be an old one from before this payment was rejected.
     pub has_met_peer: bool,
+    /// Her own account is closed. Nobody answers its checks or tells it of rivals, even with the ledger in reach.
+    pub is_closed: bool,
     /// The device has just started or lacks blocks of hers, so an old disk may have forgotten her claim of this payment.
     pub may_have_claimed: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
@@ -92,6 +94,6 @@ impl Facts {
         if check == Check::Outdated || origin == Origin::Untraced || self.lacks_a_sale {
             return Advice::Risky;
         }
-        if self.is_counted && self.has_met_peer { Advice::Accept } else { Advice::Wait }
+        if self.is_counted && self.has_met_peer && !self.is_closed { Advice::Accept } else { Advice::Wait }
     }
 }

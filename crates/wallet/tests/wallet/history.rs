@@ -13,6 +13,7 @@ use super::{Wallet, claim_all, record, wallet};
 const CONTEXT: Facts = Facts {
     caught_up: true,
     has_met_peer: true,
+    is_closed: false,
     expects_finality: false,
     has_road: true,
     is_counted: true,
