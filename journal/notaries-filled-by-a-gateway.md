@@ -8,11 +8,12 @@ The ledger rightly waited for a second gateway, which had more. But `replace-led
 **Cause.** Notaries that had yet to take over counted if no side recorded a roster, so that a ledger which is stuck in its upgrade could be replaced. An empty database records none either.
 Such notaries hold only what the gateways in reach have told the ledger.
 
-**Fix.** If a side has a checkpoint, the command refuses those notaries, and says to appoint the earlier ones again. It then keeps the payment.
+**Fix.** If a side or a notary has a checkpoint, the command refuses those notaries, and says to appoint the earlier ones again. It then keeps the payment.
+The first version looked only at the sides, and an independent test of it got through with an empty one.
 
 **Cost.** A ledger that is replaced during its first start with notaries needs `--even-if-incomplete`. One that is `behind` needed that flag already, and an operator who gives it is not refused.
 
-**Test.** `new_notaries_that_a_lagging_gateway_has_filled_pass_for_a_quorum`.
+**Tests.** `new_notaries_that_a_lagging_gateway_has_filled_pass_for_a_quorum` and `filled_notaries_pass_if_the_only_side_is_empty`.
 
 ## What remains
 If the empty ledger hears every gateway that it knows of, the new notaries take over. If all those gateways lack a checkpoint, as after an old disk, the ledger signs that number again, and `replace-ledger` drops it.

@@ -74,7 +74,15 @@ def new_notaries_take_over_from_a_gateway_on_an_old_disk(binary: Path, trigger: 
     return refill_from_a_lagging_gateway(binary, trigger, "a-G")
 
 
-def refill_from_a_lagging_gateway(binary: Path, loses_rosters: bool, links: str) -> tuple[bool, str]:
+@case
+def filled_notaries_pass_if_the_only_side_is_empty(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same with two gateways, but `replace-ledger` is given only a newly made ledger's folder."""
+    return refill_from_a_lagging_gateway(binary, trigger, "a-G b-G2", has_sides=False)
+
+
+def refill_from_a_lagging_gateway(
+    binary: Path, loses_rosters: bool, links: str, has_sides: bool = True
+) -> tuple[bool, str]:
     with notarised(binary, links) as mesh:
         payer, payee, ledger = mesh["a G L"]
         old_members = [notary.member for notary in mesh.witnesses]
@@ -92,7 +100,9 @@ def refill_from_a_lagging_gateway(binary: Path, loses_rosters: bool, links: str)
         time.sleep(15)
         for node in (ledger, payee):
             node.kill()
-        words = ["--side", payee.data, "--side", ledger.data, "--trust-notaries", *AS_AGENCY]
+        ok(mesh, "create-ledger", *NET, "--data", "empty")
+        sides = ["--side", str(payee.data), "--side", str(ledger.data)] if has_sides else ["--side", "empty"]
+        words = [*sides, "--trust-notaries", *AS_AGENCY]
         made = mesh.run("replace-ledger", "next", *words)
         if made.returncode:
             assert "appoint-notaries" in made.stderr, made.stderr

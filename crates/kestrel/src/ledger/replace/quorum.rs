@@ -29,7 +29,8 @@ impl Sides {
             anyhow!("{error}. If they are gone for good, --ignore-notaries goes on, and may undo final payments")
         })?;
         // An empty ledger fills new notaries from the first gateway that it meets, however far that lags.
-        let may_lag = has_checkpoints && survey.awaits_gateways() && self.recorded_roster.is_none();
+        let has_begun = has_checkpoints || survey.notaries().iter().any(|notary| notary.tip().number > 0);
+        let may_lag = has_begun && survey.awaits_gateways() && self.recorded_roster.is_none();
         ensure!(
             !may_lag || args.even_if_incomplete,
             "these notaries have yet to take over, so a gateway or earlier notaries may hold later checkpoints. If the \
