@@ -174,3 +174,18 @@ fn a_quorum_of_stale_answers_confirms_no_head_query_while_a_later_checkpoint_is_
         assert_eq!(stale.settlement.report().confirmed_questions, Some(u64::from(!has_gone_on)));
     }
 }
+
+#[test]
+fn a_ledger_that_has_lost_its_database_fetches_all_from_the_old_notaries_before_it_retires_them() {
+    let mut lost = empty_database();
+    let (economy, before) = settled_ledger(&mut lost);
+    let rosters = [&first_roster(&economy.fixture), &roster(&economy.fixture, 2, FRESH)];
+    let (mut process, mut database) = (start(&economy, before.notaries, &rosters), empty_database());
+    // The notaries first answer just after the database has been read.
+    process.notaries.reach_only([]);
+    process.finish(&mut database);
+    process.notaries.reach_only(FIRST.into_iter().chain(FRESH));
+    process.finish(&mut database);
+    assert_eq!((process.settlement.state(), database.tip()), (State::Signing, lost.tip()));
+    assert_eq!(process.settlement.report().notaries.len(), FRESH.len());
+}

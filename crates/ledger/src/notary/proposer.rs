@@ -514,7 +514,8 @@ impl Proposer {
             let is_handed_over =
                 self.has_quorum(|heard| heard.state.progress == self.progress && heard.state.vote().is_none());
             let alone = Configuration { outgoing: None, ..current.clone() };
-            return if is_handed_over && !awaits_gateways { Some(alone) } else { None };
+            // They may have the only copies of entries that the database has lost, and are not asked once they are retired.
+            return if is_handed_over && !awaits_gateways && self.is_at_tip() { Some(alone) } else { None };
         }
         // A mistyped host must not replace a notary that works.
         let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
