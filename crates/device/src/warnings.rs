@@ -14,6 +14,7 @@ use kestrel_light::LightWallet;
 use kestrel_proof::Conflict;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_wallet::advice::Warnings;
+use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,9 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     let mut warnings = Warnings { conflicts: wallet.conflicts().collect(), ..Warnings::default() };
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
-        match wallet.view().trace(send).check {
+        let trace = wallet.view().trace(send);
+        match trace.check {
+            Check::Pending if trace.funds.origin == Origin::Disputed => _ = warnings.unanswered.insert(*send),
             Check::Failed => _ = warnings.failed.insert(*send),
             Check::Delayed | Check::Unanswered => _ = warnings.unanswered.insert(*send),
             Check::Outdated => _ = warnings.outdated.insert(*send, wallet.root().map_or(0, |root| root.number)),

@@ -450,6 +450,22 @@ fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
     assert!(case.waits_for_honest_money(grant, bounced));
 }
 
+#[test]
+fn a_short_send_does_not_spare_a_cheat_whose_second_receive_has_lost() {
+    let mut case = Victim::new();
+    let open = case.open(Victim::CHEAT);
+    let short = case.add(Victim::CHEAT, open, case.pay(1, 5));
+    case.wait(5);
+    let first = case.add(Victim::CHEAT, open, case.invented_claim());
+    case.add(Victim::CHEAT, first, case.invented_claim());
+    let claim = case.add(Victim::CHEAT, short, case.invented_claim());
+    let send = case.add(Victim::CHEAT, claim, case.pay(1, 1));
+    case.wait(90);
+    assert!(case.is_final(&short) && !case.is_final(&send));
+    case.wait(90);
+    assert!(case.is_final(&send), "his send waits for ever");
+}
+
 /// She has forked on an old disk, and the loser has come to town while she is cut off. A cheat has the same blocks.
 #[test]
 #[should_panic(expected = "an honest send is forced")]

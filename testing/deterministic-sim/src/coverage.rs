@@ -214,11 +214,15 @@ kinds! {
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
+    DamagedStandIn: "allowed: flushes at which a stand-in with a damaged log lacked a block that its lattice and wallet log had",
+    DoubtEndedByStore: "allowed: doubts that ended as the owner went over to a store that had their evidence",
+    CarriedUnderVoidLeaf: "allowed: crashes that left the record of a new ledger key, which dropped blocks that were only carried",
+    ConfirmedAndDestroyed: "allowed: claims whose source's chain faults had taken from a certified node and every disk; if confirmed, it stays in the balance",
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 24] = [
+const RARE: [Event; 28] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -238,6 +242,10 @@ const RARE: [Event; 24] = [
     Event::SavedLost,
     Event::SharedBlock,
     Event::GoneWithLyingWitness,
+    Event::DamagedStandIn,
+    Event::DoubtEndedByStore,
+    Event::CarriedUnderVoidLeaf,
+    Event::ConfirmedAndDestroyed,
     // Only the seeds of `tests/agency.rs` have this.
     Event::Compensated,
     // Only the seeds of `tests/guards.rs` have this.

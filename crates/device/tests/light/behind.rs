@@ -546,6 +546,43 @@ fn a_stand_in_does_not_accept_spent_money_once_the_link_to_the_backlog_has_broke
 }
 
 #[test]
+fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
+    const STALL: usize = 4;
+    let hold_up = |mesh: &mut Mesh, holds_up_stall: bool| {
+        mesh.meddle(move |from, to, message| match message {
+            Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == STALL && holds_up_stall => Vec::new(),
+            Message::Session(session::Message::Transfer(_)) => Vec::new(),
+            Message::Session(session::Message::Frame(_, session::Frame::Answer { .. })) if from == TOWN => Vec::new(),
+            _ => vec![message],
+        });
+    };
+    let mut mesh = Mesh::new("LFGlF");
+    mesh.town.send(STRANGER, TOWN, 1);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    hold_up(&mut mesh, true);
+    mesh.chain(&[TOWN, LEDGER, NODE, STALL]);
+    mesh.join(PAYER, NODE);
+    mesh.within(200, |mesh| mesh[STALL].has_stand_in());
+    mesh.cut_off(LEDGER);
+    mesh.wait(200);
+    make_backlog(&mut mesh);
+    spend_all(&mut mesh);
+    mesh.publish_to(TOWN);
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
+    mesh.cut_off(TOWN);
+
+    let send = mesh.pay(PAYER, STALL, 49);
+    mesh.within(10, |mesh| mesh[STALL].owners_wallet().unwrap().is_in_dispute(&send));
+    hold_up(&mut mesh, false);
+    mesh.cut(NODE, STALL);
+    mesh.join(NODE, STALL);
+    mesh.throughout(100, |mesh| !is_accepted(mesh, STALL, &send));
+    assert!(!mesh[STALL].has_stand_in());
+}
+
+#[test]
 fn it_accepts_honest_money_once_the_backlog_has_come_or_stopped_or_the_wait_is_over() {
     let endings: [fn(&mut Mesh); 3] = [
         finish_download,

@@ -769,3 +769,14 @@ fn a_verdict_whose_proof_is_too_large_to_come_back_is_unknown_until_it_is_final(
     mesh.join(LEDGER, KIOSK);
     mesh.within(120, |mesh| [income, paid, new].iter().all(|send| mesh.is_final(STALL, send)));
 }
+
+/// To her this looks like the money of a village that is still cut off.
+#[test]
+#[should_panic(expected = "her balance has money that is on no disk")]
+fn confirmed_money_leaves_her_balance_once_every_copy_of_its_chain_is_lost() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.lose_disk(KIOSK);
+    mesh.chain(&[LEDGER, KIOSK, STALL]);
+    mesh.wait(600);
+    assert_eq!(spendable(&mesh), BALANCE, "her balance has money that is on no disk");
+}

@@ -97,7 +97,11 @@ impl<'a, S: BlockStore> Flags<'a, S> {
             // A sum that has saturated would hide any other debt, and no money can pay it.
             !debts.is_in_arrears(account) || (1..u64::MAX).contains(&cents) && debts.arrears(account) == cents
         };
-        self.of(account) == Some(Flag::Arrears) && is_short(&self.debts) && is_short(&self.settled_debts)
+        if self.of(account) != Some(Flag::Arrears) || !is_short(&self.debts) || !is_short(&self.settled_debts) {
+            return false;
+        }
+        // The flag of an account in arrears says nothing of a second receive among its losers.
+        !self.lattice.is_forked(account) || !self.lattice.has_claimed_twice(account)
     }
 
     /// What the ledger would sign of an account.

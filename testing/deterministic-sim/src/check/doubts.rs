@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockId, Day, Verdict};
-use kestrel_wallet::Check;
 use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::Origin;
+use kestrel_wallet::{Check, View};
 
 use crate::world::World;
 use crate::{Checked, Event};
@@ -43,6 +43,8 @@ struct Doubt {
     is_of_stand_in: bool,
     /// Whether only her wallet log holds it, and her store has nothing against the payment any more.
     is_only_logged: bool,
+    /// What certified nodes had told her stand-in of the payment when the doubt arose. That cannot end it.
+    earlier_words: Option<Basis>,
 }
 
 impl HeldDoubts {
@@ -98,7 +100,7 @@ impl World {
         };
         let earlier = std::mem::replace(held, now).payments;
         watched.extend(&earlier);
-        for (send, doubt) in watched {
+        for (send, mut doubt) in watched {
             let Some(payment) = view.payment(&send) else { continue };
             // A stand-in or a start may bring to light a finality whose evidence came earlier.
             let is_settled = payment.judgement.is_final && !doubt.is_of_earlier_sale;
@@ -115,19 +117,27 @@ impl World {
                     doubt.outdated_at.map_or(doubt.is_only_logged && !device.is_behind(), |root| root <= lattice.1)
                 }
                 // A stand-in checks no payment of hers to herself, since she hands over no goods for that.
-                (false, true) => send.account == host.address || matches!(view.basis(&send), Basis::Words(_)),
+                (false, true) => {
+                    let basis = view.basis(&send);
+                    send.account == host.address
+                        || matches!(basis, Basis::Words(_)) && Some(basis) != doubt.earlier_words
+                }
                 _ => false,
             };
-            let was_doubted =
-                earlier.contains_key(&send) && !has_evidence && (!is_answered || doubt.is_of_earlier_sale);
+            let stands = earlier.contains_key(&send) && !has_evidence;
+            let was_doubted = stands && (!is_answered || doubt.is_of_earlier_sale);
             let is_clear = trace.check.allows_accepting() && trace.funds.origin == Origin::Clean;
             ensure!(!was_doubted || !is_clear, "{} has dropped its doubt of {send:?} with no new evidence", host.name);
+            self.coverage.note_if(stands && is_clear, Event::DoubtEndedByStore);
             let is_doubted = trace.funds.origin == Origin::Disputed
                 || !trace.check.allows_accepting() && trace.check != Check::Pending;
             // A stand-in cannot tell what she has claimed. The lattice that takes over has her whole chain.
             let awaits_chain = trace.check == Check::MaybeClaimed && device.has_stand_in();
             if was_doubted || is_doubted && is_written && !awaits_chain {
-                self.coverage.note_if(!earlier.contains_key(&send), Event::Doubted);
+                if !earlier.contains_key(&send) {
+                    self.coverage.note(Event::Doubted);
+                    doubt.earlier_words = device.stand_in_wallet().map(|wallet| wallet.view().basis(&send));
+                }
                 let has_other_cause = matches!(trace.check, Check::Failed | Check::Outdated | Check::MaybeClaimed);
                 let is_dispute = trace.funds.origin == Origin::Disputed && !has_other_cause;
                 let is_of_earlier_sale = trace.check == Check::MaybeClaimed;
