@@ -9,3 +9,6 @@ An independent test of the core found this, with a preloaded library that refuse
 **Fix.** Both are overwritten in place, and cut to length afterwards. That costs nothing. The case is `node_exits_on_a_disk_where_no_file_can_grow`.
 
 A disk that refuses even an overwrite, as a full copy-on-write one may, still stops the start with that message. The node must not serve with its last token.
+
+An independent test of this fix found that the ledger still ends on such a disk, with SQLite's "disk I/O error". We did not trace that. It could sign nothing there in any case,
+and it starts once there is room. `ledger_exits_on_a_disk_where_no_file_can_grow` is expected to fail.

@@ -206,11 +206,10 @@ def discovery_fails_silently_on_android(binary, trigger):
         return follows, f"warned={has_warned}, and a peer could be added and removed={follows}"
 
 
-@case
-def node_exits_on_a_disk_where_no_file_can_grow(binary, trigger):
+def start_where_no_file_can_grow(binary, trigger, name):
     """As over a quota, room that is freed cannot be had again."""
     with running(binary, "a-G") as mesh:
-        (phone,), library = mesh["a"], mesh.folder / "no_growth.so"
+        (phone,), library = mesh[name], mesh.folder / "no_growth.so"
         source = Path(__file__).parent / "rigs/no_growth.c"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
         phone.kill()
@@ -220,6 +219,16 @@ def node_exits_on_a_disk_where_no_file_can_grow(binary, trigger):
         phone.start()
         status = poll(phone.status, bool, 30)
         return bool(status), Path(f"{phone.data}.log").read_text().splitlines()[-1]
+
+
+@case
+def node_exits_on_a_disk_where_no_file_can_grow(binary, trigger):
+    return start_where_no_file_can_grow(binary, trigger, "a")
+
+
+@case
+def ledger_exits_on_a_disk_where_no_file_can_grow(binary, trigger):
+    return start_where_no_file_can_grow(binary, trigger, "L")
 
 
 if __name__ == "__main__":
