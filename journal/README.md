@@ -354,6 +354,36 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Three finds beside the cheat's hour, the notaries and closed relays](beside-the-ledger.md) |
 | | [The promises at 3118440a](promise-check-12.md) |
 | | [The promises and the large runs after the last fixes](promise-check-13.md) |
+| | [Android ended the mesh service with the page's renderer](android-renderer.md) |
+| | [B8: nobody noticed a missing send that arrived after its grant](b08-late-send-after-its-grant.md) |
+| | [The bank's file paid a damaged account number](bank-file-from-damaged-books.md) |
+| | [A household with no bank account can cash out](cash-out-with-no-bank-account.md) |
+| | [A closed wallet never told its balance after a restart](closed-wallet-after-a-restart.md) |
+| | [A closed wallet went on answering from what it last knew](closed-wallet-answers.md) |
+| | [The console trusted an old disk before it had met a peer](console-on-an-old-disk.md) |
+| | [A replacement phone dropped the agency's corrections](corrections-after-a-replacement.md) |
+| | [One damaged record spoiled all of a kiosk's later lists](damaged-record-at-a-kiosk.md) |
+| | [Closing a duplicate's duplicate excluded the original](duplicate-closed-past-its-twin.md) |
+| | [Grants were paid to accounts that are closed to the agency](grants-that-come-back.md) |
+| | [A stall that inherited her customer's account was owed the sale for good](inherited-own-sale.md) |
+| | [The last of a line of duplicates was paid again](line-of-duplicates-paid-again.md) |
+| | [Look-ups wait behind other people's leaves](look-ups-behind-leaves.md) |
+| | [A restored stall's losses, and what she is told of them](losses-after-a-restore.md) |
+| | [A decision about a neighbour ended an exclusion](neighbour-ends-an-exclusion.md) |
+| | [New notaries that a lagging gateway had filled passed for a quorum](notaries-filled-by-a-gateway.md) |
+| | [A customer who had paid was turned away, or was served twice](paid-and-turned-away.md) |
+| | [A complete history lacked a rejected income (P47)](rejected-income-left-out.md) |
+| | [A replacement phone makes a neighbour doubtful](replacement-with-a-neighbours-number.md) |
+| | [A round's report called a paid row unpaid](report-of-a-row-read-later.md) |
+| | [A restarted kiosk behind a closed relay could not sign](restart-behind-a-closed-relay.md) |
+| | [A ledger retired the notaries that had its only history](retired-too-soon.md) |
+| | [The retry of a request's second part was told of the first](retry-of-a-second-part.md) |
+| | [A household was paid again under a spouse's record](spouse-on-a-shared-number.md) |
+| | [A phone that starts as the uplink fails waits two minutes](start-as-the-uplink-fails.md) |
+| | [A node could not start on a disk where no file can grow](start-over-a-quota.md) |
+| | [A light wallet does not repay a voided send of its other phone](voided-send-of-another-phone.md) |
+| | [Lost books counted a withheld sum as paid](withheld-sum-after-lost-books.md) |
+| | [A busy payer's requests to her witness filled her own link](witness-requests-fill-the-link.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |

@@ -39,7 +39,7 @@ That run of aa5a8f52 also failed, since 12 of about 1,000 look-ups at once took 
 | Processor time | 1,912, 2,214, 1,976 s | 2,075, 2,147, 2,146 s |
 | The largest light heap | 16.2, 16.5, 15.2 MB | 18.2, 18.0, 18.3 MB |
 
-**So the fix is only partial.** The first run's misses were in the minute of the officer's burst and the heal. We infer that her payee query is still replaced after 5 s, when its answer takes longer.
+**So the fix is only partial.** The first run's misses were in the minute of the officer's burst and the heal. We infer that her payee query is still replaced after 5 s, when its answer takes longer. [The cause](witness-requests-fill-the-link.md) was on her own link.
 
 ## Cost
 Behind a crowd, a slow look-up of a payee sends one query to each neighbour, and another each time that its wait has doubled.

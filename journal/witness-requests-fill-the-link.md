@@ -17,5 +17,18 @@ Together that was about 38 KB/s, mostly on one link of 20 KB/s. It all goes in t
 
 Among 200 phones in four villages, on a shared machine, she missed 25 of 3,092 orders before, and none with the first change alone. That is one run of each.
 
+## On an idle machine
+`road` 3655545590, three runs of each build in turn on 32 cores. All held every promise. The first column is from [the earlier comparison](payees-behind-a-crowd.md#on-an-idle-machine), and was not run in turn with these.
+
+| | a973a480 | Before, 4727a333 | After, 3d1cdc8b |
+|---|---|---|---|
+| Missed, of 8,429 | 9, 8, 10 | 9, 36, 32 | 9, 10, 11 |
+| Saved, median | 0.31, 0.36, 0.31 s | 0.40, 0.41, 0.41 s | 0.32, 0.32, 0.31 s |
+| Saved, p99 | 2.3, 2.7, 2.5 s | 3.9, 6.4, 6.2 s | 2.6, 2.6, 2.5 s |
+| Final, median | 38, 51, 30 s | 37, 51, 43 s | 40, 40, 37 s |
+| KB a payment, over all links | 84, 114, 85 | 91, 97, 98 | 91, 93, 91 |
+| Processor time | 1,912, 2,214, 1,976 s | 2,149, 2,160, 2,238 s | 2,173, 2,117, 2,087 s |
+| The largest light heap | 16.2, 16.5, 15.2 MB | 16.7, 19.4, 18.1 MB | 18.2, 16.3, 16.9 MB |
+
 ## Cost
 A payment that is signed behind several unanswered requests waits up to 2 s for its own. A payer remembers, for each link, which unsaved payments' tags have gone.
