@@ -10,7 +10,8 @@ Independent tests of the clients found the first two on real processes, and the 
 **Fix.** The receive always logs the whole amount of a payment that a lost disk may have accepted. If only its date says so, the history counts that once the rejection is final.
 The cases are the two `a_cent_claimed_early_hides…` in `regressions/served_or_refused.py`.
 
-**Cost.** A backdated payment that she has refused counts against her limit once it is final, until she saves the limit. One that moves nothing already did.
+**Cost.** A backdated payment that she has refused counts against her limit once it is final, until she saves the limit. That was already so if it moved nothing, or was final when she first saw it.
+It takes a date before her restore or her first start. `refused_payment_uses_up_her_limit_once_it_is_final` is expected to fail.
 
 ## A second restore forgot a loss that was counted
 **Seen.** With her guard kept, she counted a lost batched sale, and paid somebody. When the same backup was put back again, `lost` was 0.

@@ -10,9 +10,10 @@ from rigs.waiting import need, poll
 from rigs.world import GRANT, running, told
 
 
-def refuse_a_short_payment(binary: Path, name: str, is_slow: bool) -> tuple[bool, str]:
+def refuse_a_short_payment(binary: Path, name: str, is_slow: bool, settles: bool = False) -> tuple[bool, str]:
     """A cut-off stall that has never lost a disk is told to refuse 150.00, of which 10.00 is funded.
-    With `is_slow` the customer's calendar is before her first start."""
+    With `is_slow` the customer's calendar is before her first start.
+    With `settles` the rejection then becomes final."""
     with running(binary, f"p-m m-{name} p-G m-G {name}-G p'-G h-G h-{name}", grants={"m": 1000}) as mesh:
         customer, stall, honest = mesh[f"m {name} h"]
         mesh.cut(f"p-G m-G {name}-G h-G m-{name}")
@@ -28,6 +29,11 @@ def refuse_a_short_payment(binary: Path, name: str, is_slow: bool) -> tuple[bool
         assert first["advice"] == "refuse", told(first)
         need(lambda: stall.entry(sale)["claimed"], "claim", 30)
         assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
+        if settles:
+            mesh.heal("G-L")
+            stall.see_final(sale)
+            mesh.cut("G-L")
+            mesh.pass_hours(0.1)
         later = stall.advice(honest.pay(stall, 100))
         seen = f"she has saved her limit again, and `lost` is {stall.money()['lost']}"
         return later["advice"] == "accept", f"{seen}; an honest 1.00 gets {told(later)}"
@@ -41,6 +47,11 @@ def refused_payment_uses_up_her_limit(binary: Path, trigger: bool) -> tuple[bool
 @case
 def refused_payment_uses_up_a_full_stalls_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
     return refuse_a_short_payment(binary, "fs", is_slow=trigger)
+
+
+@case
+def refused_payment_uses_up_her_limit_once_it_is_final(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return refuse_a_short_payment(binary, "s", is_slow=trigger, settles=True)
 
 
 @case
