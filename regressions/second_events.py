@@ -113,7 +113,7 @@ def second_restore_makes_the_guard_forget_finality(binary: Path, trigger: bool) 
 
 
 def inherited_sale(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
-    """A closing rejects a sale that the till has counted, and the heir repays it. With the trigger, the stall is the heir."""
+    """A closing rejects a counted sale, and the heir repays it. With the trigger, the stall is the heir."""
     with running(binary, f"a-{s} {s}-G a-G h-G A-G") as mesh:
         payer, stall, other, agency, gateway = mesh[f"a {s} h A G"]
         heir, stall.keeps_guard = stall if trigger else other, True
