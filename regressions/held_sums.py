@@ -34,11 +34,24 @@ def decide_held(office: Programme, settled: bool) -> dict[str, Any]:
 def lost_books_count_a_withheld_sum_as_paid(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A new ledger key voids a stall's retired 30.00, so the batch's file leaves it out. Her wallet then repays it.
     The agency's node restarts, with the trigger without its books. She must get that cash once."""
+    return pay_a_withheld_sum(binary, loses_books=trigger, mints_late=False)
+
+
+@case
+def short_retirement_uses_up_every_later_mint(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same with sound books. With the trigger the agency has no reserve, so that the voided sum's retirement is
+    short, and it mints only afterwards."""
+    return pay_a_withheld_sum(binary, loses_books=False, mints_late=trigger)
+
+
+def pay_a_withheld_sum(binary: Path, loses_books: bool, mints_late: bool) -> tuple[bool, str]:
+    mint = {"name": "reserve", "amount": 10_000}
     with notarised(binary, "s-G b-G s'-G2 A-G2", off="s'") as mesh:
         stall, twin, other, agency, gateway, ledger = mesh["s s' b A G L"]
         (mesh.folder / "agency").symlink_to(agency.data)
         office, takes = cast(Programme, SimpleNamespace(dir=mesh.folder)), []
-        done(office, "POST mints", {"name": "reserve", "amount": 10_000})
+        if not mints_late:
+            done(office, "POST mints", mint)
 
         def losing_side() -> None:
             start(twin)
@@ -61,15 +74,18 @@ def lost_books_count_a_withheld_sum_as_paid(binary: Path, trigger: bool) -> tupl
         need(lambda: stall.money().get("final") == GRANT - 11000, "repayment", 60)
         need(lambda: owed(office) == [(3000, None)], "debt to the stall")
         agency.stop()
-        for file in agency.data.glob("office.sqlite*") if trigger else []:
+        for file in agency.data.glob("office.sqlite*") if loses_books else []:
             file.unlink()
         agency.start()
         done(office, f"PUT households/{stall.address}", {"name": "Stall", "bank": "111"})
         listed = poll(lambda: owed(office), bool, 15)
-        if listed != [(3000, "voided" if trigger else None)]:
+        if listed != [(3000, "voided" if loses_books else None)]:
             return False, f"the page lists {listed}"
-        if trigger:
+        if loses_books:
             assert call(office, "POST cash-outs", decide_held(office, settled=False)).code() == "owed-changed"
+        reserve = done(office, "POST mints", mint).json()["reserve"]
+        if reserve < 10_000:
+            return False, f"of a mint of 10000 cents, {reserve} are left"
         paid = transfers(done(office, make_batch(office), {}))
         ok(mesh, "export", "whole", *NET, "--data", ledger.data)
         ok(mesh, "audit", "whole", *NET)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use kestrel_agency::Money;
 use kestrel_agency::cash_out::{CashBook, Redemption, Withheld};
 use kestrel_agency::ending::recallable;
-use kestrel_lattice::debts::WriteOff;
+use kestrel_lattice::debts::{Debts, WriteOff};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, Body, Purpose};
 use kestrel_wallet::names::{NameIndex, NamedOrder};
@@ -136,4 +136,20 @@ fn a_grant_is_taken_back_only_from_an_account_that_nobody_uses() {
     town.send(0, 3, 20);
     assert_eq!(Vec::from_iter(recallable(&town.lattice, u64::MAX)), [(town.heads[1].account, 20)]);
     assert!(recallable(&town.lattice, 0).is_empty());
+}
+
+/// No repayment counts for a named send, so the agency's wallet would top it up until the reserve was empty.
+#[test]
+fn the_agencys_wallet_tops_up_no_named_send() {
+    let mut town = Town::new(&[100]);
+    town.pay(1, 0, 10);
+    town.anchor();
+    let owed = CashBook::whole(&town.lattice).owed(&Withheld::new())[0];
+    let reserve = town.lattice.balance(town.account(0));
+    let unnamed = town.send(0, 1, reserve + 5);
+    let retirement = retire(&mut town, &owed, 1);
+    town.anchor();
+    assert_eq!(town.lattice.moved(town.at(&retirement)), 0);
+    let liabilities = Debts::new(&town.lattice).liabilities(town.account(0));
+    assert_eq!(Vec::from_iter(liabilities.iter().map(|it| (it.send, it.due))), [(unnamed, 5)]);
 }

@@ -292,10 +292,12 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         let due = self.due_short(account).into_iter().chain(inherited);
         let due = BTreeMap::from_iter(due.map(|debt| (debt.send, debt.cents)));
         let due_of = |debt: &Debt| due.get(&debt.send).copied().unwrap_or(0);
-        for debt in self.short(account) {
+        // No repayment counts for a named send, so the agency's wallet would top one up without end.
+        let is_unnamed = |debt: &Debt| self.send(debt.send).is_some_and(|send| !send.has_name());
+        for debt in self.short(account).into_iter().filter(is_unnamed) {
             add(LiabilityKind::Short, debt, due_of(&debt));
         }
-        for debt in self.early_top_ups(account) {
+        for debt in self.early_top_ups(account).into_iter().filter(is_unnamed) {
             add(LiabilityKind::Short, debt, debt.cents);
         }
         for closed in predecessors {
