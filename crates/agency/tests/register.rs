@@ -430,3 +430,12 @@ fn an_exclusion_that_a_new_phone_inherits_ends_only_when_it_is_reversed() {
         assert_eq!(status(), expected);
     }
 }
+
+#[test]
+fn an_heir_keeps_a_correction_unless_the_two_are_still_told_apart() {
+    for (decisions, members) in [(&[(2, true)][..], 3), (&[(2, true), (2, false)], 1)] {
+        let (mut books, _folder) = decided_and_closed(&["Amal|1234||"; 2], decisions, Some(2));
+        books.correct(&address(1), Details { members: 1, ..household("Amal|1234||") }, (address(0), 9)).unwrap();
+        assert_eq!(books.details(&address(2)).unwrap().unwrap().members, members);
+    }
+}

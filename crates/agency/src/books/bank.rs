@@ -90,6 +90,9 @@ impl Books {
         for (stall, payout) in payouts.iter().filter(|(_, payout)| payout.voided > 0) {
             self.db.execute(withhold, params![batch.number, payout.voided, batch.tag, stall.to_string()])?;
         }
+        if self.db.prepare("SELECT 1 FROM transfers WHERE tag = ? AND currency IS NULL")?.exists([batch.tag])? {
+            self.record_original(batch.tag)?;
+        }
         let withheld = self.withheld()?;
         for (stall, payout) in payouts {
             let (name, bank, currency) = self.fix_transfer(batch.tag, stall, households.get(stall))?;
@@ -117,7 +120,7 @@ impl Books {
         Ok(withheld)
     }
 
-    /// Records that a batch's original file has been made from these books.
+    /// Records that a batch's first file has been made from these books. After a restart that is given as a copy.
     pub fn record_original(&self, tag: u32) -> Result<()> {
         self.db.execute("INSERT OR IGNORE INTO originals VALUES (?)", [tag])?;
         Ok(())

@@ -162,7 +162,9 @@ fn is_earlier_phone(old: &Details, heir: &Details) -> bool {
 }
 
 fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
-    let mut query = db.prepare_cached("SELECT 1 FROM decisions WHERE address = ? AND is_paid AND instr(twins, ?)")?;
+    let mut query = db.prepare_cached(
+        "SELECT 1 WHERE (SELECT is_paid FROM decisions WHERE address = ? AND instr(twins, ?) ORDER BY id DESC LIMIT 1)",
+    )?;
     Ok(query.exists([&one.address, &other.address])? || query.exists([&other.address, &one.address])?)
 }
 

@@ -189,3 +189,13 @@ fn a_copy_has_its_originals_accounts_though_the_books_lack_the_batch() {
     assert_eq!(kept, original);
     assert_eq!(lost, original, "the copy has another account");
 }
+
+#[test]
+fn a_voided_sum_that_a_first_file_has_paid_is_not_held() {
+    let (mut town, folder) = (town_with_rival(2, 10), tempfile::tempdir().unwrap());
+    let mut books = books_with_bank_account(&folder, &town, "1");
+    town.pay(STALL, 0, 30);
+    anchor(&mut town);
+    assert!(String::from_utf8(first_file(&mut books, &town, true)).unwrap().contains(",0.30,"));
+    assert_eq!(doubtful_sums(&books, &town), []);
+}

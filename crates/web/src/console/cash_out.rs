@@ -258,14 +258,7 @@ pub(super) async fn file(
         let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
         return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
     }
-    let file = console.office.books(move |books, _| {
-        let file = books.bank_file(&batch, &payouts, &stalls)?;
-        if is_original {
-            books.record_original(tag)?;
-        }
-        Ok(file)
-    });
-    let file = file.await;
+    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await;
     if is_original && file.is_err() {
         lock(&console.cash.originals).insert(tag);
     }
