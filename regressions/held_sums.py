@@ -145,6 +145,23 @@ def late_send_and_its_grant_go_unnoticed_in_a_batch(binary: Path, trigger: bool)
 
 
 @case
+def settled_overpayment_still_holds_a_row(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The stall hands the 20.00 back, which is settled otherwise. With the trigger she has no bank account."""
+    with Programme(binary) as office:
+        grant_a_missing_send(office, arrives=True)
+        stall = office.address("stall")
+        if trigger:
+            done(office, f"PUT households/{stall}", {"name": "stall", "members": 1, "bank": ""})
+        office.start("stall", "--light", near="agency")
+        office.pay("stall", "agency", 2000)
+        held = need(lambda: owed(office), "cash-out")
+        decide_held(office, settled=True)
+        file = f"address,cents\n{stall},5000\n".encode()
+        faults = done(office, "POST grants/check?programme=June", file).json()["faults"]
+        return not faults, f"it was held as {held}, and the next round says {faults}"
+
+
+@case
 def cash_out_with_no_bank_account_is_paid_once(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Two households with no bank account cash out. One then gives an account, and the other's sum is retired and
     granted back. The agency's node restarts after each step, with the trigger on an empty disk."""

@@ -135,7 +135,7 @@ struct Owed {
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<CashOuts>, Problem> {
-    let owed = console.owed().await?;
+    let owed = console.owed_now().await?;
     let mut listed = owed.by_stall(&owed.redemptions);
     let count = listed.len();
     listed.truncate(MOST_LISTED);
@@ -182,7 +182,7 @@ pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Json(wanted): Json<NextBatch>,
 ) -> Result<impl IntoResponse, Problem> {
-    let owed = console.owed().await?;
+    let owed = console.owed_now().await?;
     let (batch, redemptions) = owed.unchanged(&wanted)?;
     let shown = batch.shown.unwrap_or_default();
     Ok(([(shown::HEADER, shown.clone())], Json(BatchDryRun { shown, stalls: owed.by_stall(&redemptions) })))
@@ -202,7 +202,7 @@ pub(super) async fn retire(
     headers: HeaderMap,
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
-    let owed = console.owed().await?;
+    let owed = console.owed_now().await?;
     let (batch, redemptions) = owed.unchanged(&wanted)?;
     shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
     if let Some(&sum) = owed.doubtful_sum(&redemptions[0]) {
@@ -393,6 +393,13 @@ impl Console {
         Ok(kept.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
     }
 
+    /// What a person is shown, or decides on, must not come from an old disk.
+    async fn owed_now(&self) -> Result<Owed, Problem> {
+        self.require_agency()?;
+        self.handle.with(|device| super::is_up_to_date(device)).await??;
+        self.owed().await
+    }
+
     async fn owed(&self) -> Result<Owed, Problem> {
         self.require_agency()?;
         let filing = self.cash.filing.lock().await;
@@ -402,7 +409,7 @@ impl Console {
         drop(filing);
         let owed = self.with_cash(move |device, book| {
             let owed = book.owed(&withheld);
-            super::is_up_to_date(device)?;
+            super::has_history(device)?;
             if device.awaits_write_off() && !owed.is_empty() {
                 let why = "this node has yet to meet the upgraded ledger, which knows what was handed in before";
                 return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
