@@ -361,13 +361,25 @@ fn an_earlier_versions_losses_must_list_a_victim_who_awaits_another_payment() {
     assert!(audit.check_earlier_losses("").is_err(), "the audit only warns");
 }
 
-#[test]
-fn an_earlier_versions_losses_must_list_a_victim_whose_own_send_waits() {
+fn town_with_a_victim_who_awaits_money() -> Town {
     let mut town = town();
     town.pay(CHEAT, 4, 100);
     let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
     town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
     town.anchor();
+    town
+}
+
+#[test]
+fn an_earlier_versions_losses_must_list_a_victim_whose_waiting_send_is_unclaimed() {
+    let mut town = town_with_a_victim_who_awaits_money();
+    town.send(4, 3, 20);
+    assert!(audit_of_old_network(&town).check_earlier_losses("").is_err(), "the audit only warns");
+}
+
+#[test]
+fn an_earlier_versions_losses_must_list_a_victim_whose_own_send_waits() {
+    let mut town = town_with_a_victim_who_awaits_money();
     town.pay(4, 5, 20);
     let victim = town.heads[4].account;
     assert_eq!(audit_of_old_network(&town).check_earlier_losses(""), Err(Finding::OmittedLoss(victim, 100)));

@@ -80,6 +80,20 @@ fn claim_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Mesh 
     mesh
 }
 
+/// Its date is before her first start, so it looks like a sale that went with an earlier disk.
+#[test]
+#[should_panic(expected = "a loss that she never had")]
+fn a_backdated_payment_that_comes_already_rejected_is_no_loss() {
+    let mut mesh = Mesh::new("LGlF");
+    mesh.town.pay(STRANGER, CHEAT, BALANCE - 1);
+    mesh.town.send(STRANGER, STALL, BALANCE);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.wait(60);
+    assert_eq!(lost(&mut mesh).unwrap(), 0, "a loss that she never had");
+}
+
 fn lost_after_a_lost_disk(mesh: &mut Mesh) -> Option<u64> {
     mesh.lose_disk(STALL);
     mesh.join(GATEWAY, STALL);
