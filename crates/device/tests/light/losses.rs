@@ -420,3 +420,21 @@ fn hundreds_of_applied_payments_are_final_within_300_s_of_a_merge() {
 fn hundreds_of_rejected_payments_are_final_within_300_s_of_a_merge() {
     assert_eq!(payments_left_open_after_a_merge(Verdict::Unfunded), 0, "rejected payments are not final");
 }
+
+#[test]
+fn her_own_lost_send_is_fetched_from_the_gateway_if_the_nearest_node_lacks_it() {
+    let (nearest, owner) = (2, 3);
+    let mut mesh = Mesh::new("LGFl");
+    let winner = mesh.town.send(owner, STRANGER, 5);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, nearest, owner]);
+    mesh.wait(60);
+    mesh.meddle(move |_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == nearest => Vec::new(),
+        _ => vec![message],
+    });
+    let loser = mesh.town.fork(owner, &winner, false);
+    mesh.publish_to(GATEWAY);
+    mesh.within(300, |mesh| mesh.verdict(owner, &loser) == Some(Verdict::Lost));
+}

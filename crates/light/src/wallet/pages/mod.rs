@@ -74,10 +74,18 @@ impl LightWallet {
     pub(super) fn read_pages(&mut self, clock: &Clock, pages: Pages) {
         self.read_gap_pages(clock, &pages.of_gap);
         let is_empty = pages.asked.iter().all(|(.., page)| page.is_none());
+        let has_shortcut = !self.queries.shortcut.has_failed(clock);
         for (purpose, last, page) in pages.asked {
-            let Some(reading) = self.pages.take(purpose, last) else { continue };
+            let Some(mut reading) = self.pages.take(purpose, last) else { continue };
             match (purpose, page) {
                 (Purpose::OwnBranch | Purpose::PayersBranch, Some(page)) => self.read_branch(clock, reading, &page),
+                // The nearest node may lack a branch that a certified one has named, and no statement comes twice. A repeat goes to the gateway.
+                (Purpose::OwnBranch, None)
+                    if has_shortcut && !reading.retry.is_repeat() && !self.held().holds(&last) =>
+                {
+                    reading.retry.put_off(clock);
+                    self.pages.resume(purpose, reading);
+                }
                 (Purpose::Descent, Some(page)) => self.descend(clock, reading, &page),
                 (Purpose::Descent, None) => self.pages.resume(purpose, reading),
                 (Purpose::Search, page) => self.search_page(clock, reading, page, pages.report_bytes),
