@@ -73,7 +73,43 @@ fn replay_open(seed: u64, messages: &[&str]) {
 /// A light heir has spent what she inherited, and her wallet pays an inherited debt only whole. So she stays flagged.
 #[test]
 fn a_light_heir_pays_what_she_can_of_an_inherited_debt() {
-    replay_open(8420000791, &["solvent owner: Some(Arrears)"]);
+    for seed in [8420000791, 2305843017633727217] {
+        replay_open(seed, &["solvent owner: Some(Arrears)"]);
+    }
+}
+
+/// A full node pays before the closed account's income is final, and a light wallet's owner taps twice within a second.
+#[test]
+fn an_heir_repays_no_more_than_she_has_finally_inherited() {
+    for seed in [1152921513026948812, 2305843017633757921] {
+        replay_open(seed, &["and inherited only"]);
+    }
+}
+
+/// A delivered backlog stays in dispute until an older bundle of its packer's is given up. And a check that is delayed for a
+/// kiosk's word on the sources becomes unchecked just after a link has gone.
+#[test]
+fn no_doubt_ends_in_a_step_that_brings_no_message() {
+    for seed in [8420074301, 144115196495913960] {
+        replay_open(seed, &["has dropped its doubt"]);
+    }
+}
+
+#[test]
+fn a_light_wallet_clears_a_forked_owner_whom_the_ledger_does_not_flag() {
+    replay_open(2305843017633757184, &["solvent owner: Some(Conflict)"]);
+}
+
+#[test]
+fn a_paused_witness_with_a_full_disk_offers_its_block_in_time() {
+    replay_open(144115196495932563, &["is not offered"]);
+}
+
+#[test]
+fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
+    replay_open(8420050345, &["light9 has balances"]);
+    replay_open(1152921513026942219, &["light7 has balances"]);
+    replay_open(1152921513026936462, &["light26 has not found"]);
 }
 
 /// Directed: `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog…` in `device/tests/light/behind.rs`.
