@@ -87,10 +87,10 @@ fn an_heir_repays_no_more_than_she_has_finally_inherited() {
 }
 
 /// A delivered backlog stays in dispute until an older bundle of its packer's is given up. And a check that is delayed for a
-/// kiosk's word on the sources becomes unchecked just after a link has gone.
+/// kiosk's word on the sources becomes unchecked just after a link has gone. The third seed is not traced.
 #[test]
 fn no_doubt_ends_in_a_step_that_brings_no_message() {
-    for seed in [8420074301, 144115196495913960] {
+    for seed in [8420074301, 144115196495913960, 8420102453] {
         replay_open(seed, &["has dropped its doubt"]);
     }
 }
@@ -110,6 +110,17 @@ fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(8420050345, &["light9 has balances"]);
     replay_open(1152921513026942219, &["light7 has balances"]);
     replay_open(1152921513026936462, &["light26 has not found"]);
+    replay_open(8420102383, &["phone3 and the ledger have different digests"]);
+}
+
+#[test]
+fn a_lost_payment_that_a_stand_in_has_forgotten_stays_final_in_a_lattice_that_lacks_it() {
+    replay_open(8420050997, &["went from lost (final, moving 0) to waiting"]);
+}
+
+#[test]
+fn a_cent_to_herself_is_not_taken_for_the_retry_of_a_discharge() {
+    replay_open(8420108539, &["has lost the key of"]);
 }
 
 /// Directed: `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog…` in `device/tests/light/behind.rs`.
