@@ -384,6 +384,13 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A light wallet does not repay a voided send of its other phone](voided-send-of-another-phone.md) |
 | | [Lost books counted a withheld sum as paid](withheld-sum-after-lost-books.md) |
 | | [A busy payer's requests to her witness filled her own link](witness-requests-fill-the-link.md) |
+| | [The agency's wallet topped up a short send without end](agency-tops-up-without-end.md) |
+| | [A neighbour's bundle passed for the delivery of another peer's backlog](backlog-taken-for-delivered.md) |
+| | [A short send spared a cheat his hour](cheat-with-a-short-send.md) |
+| | [A kiosk's dispute ended when the owner went back from her stand-in](dispute-lost-with-a-stand-in.md) |
+| | [A light wallet did not repay a lost send that its nearest node lacked](lost-branch-behind-a-shortcut.md) |
+| | [A second reading of the tests that changed after 3118440a](review-of-changed-tests-14.md) |
+| | [A sweep of 113,000 fresh seeds, and four planted bugs](seeds-and-planted-bugs-14.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |
