@@ -9,3 +9,6 @@
 **Fix.** It passes that on too. The test is `a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in`.
 
 **Cost.** Such a payment is Risky until it is final, even if it is honest, like one whose check was delayed.
+
+An independent test of this fix found that an honest payment stays Risky after the merge has ended, if the stall's store changed during it. The build before the fix does so too.
+That was seen once for each kind of change, and is not traced. Probably only finality ends a doubt that was carried over.
