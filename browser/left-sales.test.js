@@ -86,7 +86,12 @@ test("two visible tabs that get the answer at once hand a sale over once", async
 test("a payment that is risky for want of an earlier sale's amount says so", async (t) => {
   const { stall, resident, till } = await market(t, LIGHT);
   const { id } = await resident.pay(stall, 300);
-  const entry = await until(() => stall.call(`history/${id}`));
+  // The list is drawn again at each change of the payment, which can swallow a tap.
+  const entry = await until(async () => {
+    const now = await stall.call(`history/${id}`);
+    return now.stage === "final" && now.claimed && now;
+  });
+  await till.locator(".history a", { hasText: "3.00" }).locator(".stage.final").waitFor();
   const json = { ...entry, stage: "provisional", can_flip: true, advice: "risky", lacks_a_sale: true };
   await till.route("**/v1/history/*", (route) => route.fulfill({ json }));
   await till.locator(".history a", { hasText: "3.00" }).tap();

@@ -392,6 +392,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A second reading of the tests that changed after 3118440a](review-of-changed-tests-14.md) |
 | | [A sweep of 113,000 fresh seeds, and four planted bugs](seeds-and-planted-bugs-14.md) |
 | | [The ledger stops if it fails just after a change of notaries](fault-after-a-change-of-notaries.md) |
+| | [The promises and overload, late in the round](promise-check-14.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |
