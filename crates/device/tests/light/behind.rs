@@ -428,8 +428,8 @@ fn a_delivered_backlog_ends_its_dispute_though_an_earlier_link_is_still_unanswer
     mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
 }
 
-/// The node meets two peers with one backlog, to which `meanwhile` adds in the town. It has just had the other's bundle.
-fn fetch_from_the_nearer_of_two<T>(meanwhile: impl FnOnce(&mut Mesh) -> T) -> (Mesh, T) {
+#[test]
+fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_a_backlog() {
     const NEIGHBOUR: usize = 4;
     let mut mesh = Mesh::new("LFFlF");
     for node in [TOWN, NEIGHBOUR] {
@@ -441,7 +441,7 @@ fn fetch_from_the_nearer_of_two<T>(meanwhile: impl FnOnce(&mut Mesh) -> T) -> (M
     [TOWN, NEIGHBOUR].into_iter().for_each(|node| mesh.cut_off(node));
     make_backlog(&mut mesh);
     mesh.publish_to(NEIGHBOUR);
-    let added = meanwhile(&mut mesh);
+    let spent = mesh.town.pay(PAYER, STRANGER, BALANCE);
     mesh.publish_to(TOWN);
     mesh.wait(1);
 
@@ -449,21 +449,7 @@ fn fetch_from_the_nearer_of_two<T>(meanwhile: impl FnOnce(&mut Mesh) -> T) -> (M
     mesh.delay(TOWN, NODE, Duration::from_millis(100));
     mesh.chain(&[NEIGHBOUR, NODE, TOWN]);
     mesh.within(60, |mesh| mesh[NODE].lattice().len() >= mesh[NEIGHBOUR].lattice().len());
-    assert!(mesh[NODE].lattice().disputes().additions >= 2);
-    (mesh, added)
-}
-
-#[test]
-fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_the_other_peer_leaves() {
-    let (mut mesh, ()) = fetch_from_the_nearer_of_two(|_| {});
-    mesh.cut_off(TOWN);
-    mesh.within(1, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
-}
-
-#[test]
-fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_a_backlog() {
-    let (mut mesh, spent) = fetch_from_the_nearer_of_two(|mesh| mesh.town.pay(PAYER, STRANGER, BALANCE));
-    assert!(mesh[NODE].lattice().find(&spent).is_none());
+    assert!(mesh[NODE].lattice().find(&spent).is_none() && mesh[NODE].lattice().disputes().additions >= 2);
     mesh.delay(TOWN, NODE, Duration::from_secs(4));
     let send = mesh.pay(PAYER, NODE, 49);
     mesh.within(120, |mesh| {

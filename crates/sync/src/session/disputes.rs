@@ -142,7 +142,7 @@ impl<D: PieceStore> Sessions<D> {
     /// Whether we have declined such a backlog, as when another peer's bundle brings most of it. The next session fetches the rest.
     pub fn has_postponed_backlog(&self) -> bool {
         let mut links = self.disputes.described.values().filter_map(|peer| self.links.get(peer));
-        links.any(|link| link.session.has_declined())
+        links.any(|link| link.session.has_declined)
     }
 
     pub(super) fn describe_backlog<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, backlog: Description) {
@@ -194,7 +194,8 @@ impl<D: PieceStore> Sessions<D> {
         // Only the link that was asked counts. Another to that peer may be new and have no failures, or be dead and never answer.
         let has_delivered = |(address, peer): (&Address, &Peer)| {
             let Some(link) = self.links.get(peer) else { return false };
-            link.session.awaits_nothing()
+            matches!(link.session.download, Download::Idle)
+                && !link.session.has_declined
                 && link.trigger.failures == 0
                 && !self.transfers.packers_awaited().any(|packer| packer == *address)
         };

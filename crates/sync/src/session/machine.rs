@@ -65,10 +65,8 @@ pub(super) struct Session {
     pub counted: u64,
     /// Whether either end has withheld blocks in the latest session.
     pub has_withheld: bool,
-    /// The new blocks in all the bundles that have gone in since the latest session began.
-    brought: u32,
-    /// If our last request was for nothing: how many more blocks we lacked than those bundles have had. Another session follows.
-    declined: u32,
+    /// Whether our last request was for nothing, though we lacked blocks. Another session then follows.
+    pub has_declined: bool,
     /// Open while the next move is the peer's.
     next_frame: Requests<()>,
 }
@@ -161,8 +159,7 @@ impl Session {
             capped,
             counted: 0,
             has_withheld,
-            brought: 0,
-            declined: 0,
+            has_declined: false,
             next_frame,
         }
     }
@@ -371,29 +368,9 @@ impl Session {
     /// Says whether to send the blocks that we lack.
     pub fn request<S: BlockStore>(&mut self, cx: &mut Context<S>, blocks: u32, request: Request) {
         let is_wanted = request != Request::Nothing;
-        self.declined = if is_wanted { 0 } else { blocks.saturating_sub(self.brought) };
+        self.has_declined = !is_wanted && blocks > 0;
         self.download = if is_wanted { Download::Requested(blocks, cx.clock.now()) } else { Download::Idle };
         self.send(cx, Frame::Request(request));
-    }
-
-    /// Any peer's bundle has brought so many new blocks.
-    pub fn note_bundle(&mut self, blocks: u32) {
-        self.brought = self.brought.saturating_add(blocks);
-        self.declined = self.declined.saturating_sub(blocks);
-    }
-
-    /// Whether we have declined more of the peer's blocks than other bundles can have brought.
-    pub fn has_declined(&self) -> bool {
-        self.declined > 0
-    }
-
-    /// Whether no answer is awaited, and none of the peer's blocks is left to ask for.
-    pub fn awaits_nothing(&self) -> bool {
-        match self.download {
-            Download::Idle => !self.has_declined(),
-            Download::Missing(blocks) => blocks <= self.brought,
-            Download::Requested(..) | Download::Unpacking(_) | Download::Transferring(..) => false,
-        }
     }
 
     /// The caller goes on with the bundle, and then calls [`Session::finish_download`].
@@ -431,7 +408,6 @@ impl Session {
 
     fn begin<S: BlockStore>(&mut self, cx: &Context<S>, mark: u32, reconciliation: Reconciliation, leads: bool) {
         (self.known, self.mark, self.has_withheld) = (cx.lattice.len(), mark, false);
-        self.brought = 0;
         self.vouches = cx.health.vouches && mark == cx.lattice.len();
         self.phase = Phase::Reconciling {
             reconciliation: reconciliation.in_slices_of(cx.config.slice_blocks).into(),
