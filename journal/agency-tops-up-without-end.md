@@ -8,3 +8,5 @@
 **Tests.** `the_agencys_wallet_tops_up_no_named_send`, and `short_retirement_uses_up_every_later_mint` on real processes.
 
 **What remains.** Such a send is still shown as owed, and the totals count a short retirement in full.
+
+An independent test of this fix saw, in one run with no control, that a short grant stays a loss against its payee's limit after the rest is paid as a new grant. That is open.

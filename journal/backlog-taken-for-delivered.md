@@ -16,3 +16,8 @@ Our second did not count the blocks. An independent test of the fixes showed tha
 **Cost.** If the declined backlog is the larger, disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md).
 
 **What remains.** With the ledger in reach, or once that link has broken, any large bundle still ends the dispute. So does one that has as many blocks, but others. None of these has a test.
+
+## A cure that was undone
+Counting blocks (70b566a0) is reverted. It passed its directed test, but an independent test on real processes still saw the honest sale wait after 122 s.
+Six unrelated payments in the first neighbour's bundle also ended the dispute, and the stall accepted spent money.
+So the wait is open, and has no test. We kept the first fix, since its bug gave goods away and this one delays a sale.

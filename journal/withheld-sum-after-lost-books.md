@@ -12,3 +12,5 @@ A copy from books that lack the batch decides nothing, since they cannot reprodu
 Our first form went on asking after that file, and an independent test so had the sum paid twice (`a_voided_sum_that_a_first_file_has_paid…`).
 Books that are restored to between a batch and its file look like such a restart, so a copy that is taken from them ends the question, and counts as what the bank has.
 If the bank has paid only a part of the sum, the person calls it settled, and pays the rest by hand.
+
+An independent test saw, in one run with no control, that the migration takes an earlier build's copy for the first file, so that sum is not held. That is open.
