@@ -8,6 +8,6 @@
 
 **Fix.** The change ends only when the database has that checkpoint too.
 
-**Cost.** A quorum of the old notaries must run until the database is refilled.
+**Cost.** A quorum of the old notaries must run until the database is refilled. [A later fix](fault-after-a-change-of-notaries.md) waits for the newcomers too.
 
 **Test.** `a_ledger_that_has_lost_its_database_fetches_all_from_the_old_notaries_before_it_retires_them`.

@@ -13,13 +13,22 @@ from rigs.world import settled
 CASES.clear()  # those of `ledger_recovery`
 
 
-def move_to(mesh, notaries):
-    """Appoints these, and returns as soon as the ledger lists no others."""
-    appoint(mesh, [it.member for it in notaries])
-    wanted, deadline = {it.member.split("@")[0] for it in notaries}, time.monotonic() + 120
-    while {it["address"] for it in (mesh.nodes["L"].call("settlement") or {}).get("notaries", [])} != wanted:
-        assert time.monotonic() < deadline, "the change of notaries did not end"
+def lists_only(ledger, notaries, seconds):
+    """Returns true as soon as the ledger lists just these."""
+    wanted, deadline = {it.member.split("@")[0] for it in notaries}, time.monotonic() + seconds
+    while {it["address"] for it in (ledger.call("settlement") or {}).get("notaries", [])} != wanted:
+        if time.monotonic() > deadline:
+            return False
         time.sleep(0.02)
+    return True
+
+
+def move_to(mesh, notaries):
+    """Appoints these, and returns as soon as the ledger lists no others. Slow lines become fast after a minute."""
+    appoint(mesh, [it.member for it in notaries])
+    if not lists_only(mesh.nodes["L"], notaries, 60):
+        speed_up(notaries)
+        assert lists_only(mesh.nodes["L"], notaries, 120), "the change of notaries did not end"
 
 
 def trade(payer, payee):

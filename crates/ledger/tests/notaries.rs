@@ -35,6 +35,36 @@ fn start(economy: &Economy, notaries: Notaries, rosters: &[&Roster]) -> Process 
     process
 }
 
+fn refill_notaries(process: &mut Process, database: &mut dyn Database) {
+    for _ in 0..20 {
+        process.step(database).unwrap();
+        // Notaries are refilled between intervals.
+        while let Some(request) =
+            process.notaries.prepare(&mut process.settlement, &process.lattice, process.now, false)
+        {
+            process.settlement.release(&mut process.lattice, request.run(database)).unwrap();
+        }
+    }
+}
+
+fn rot_second_entry(place: &Place) {
+    place
+        .execute("DROP TRIGGER checkpoints_never_change; UPDATE checkpoints SET entry = x'00' WHERE number = 2")
+        .unwrap();
+}
+
+/// Appoints these in the place of the first four, and brings all into reach. Returns both rosters.
+fn appoint(economy: &Economy, process: &mut Process, members: [u8; 4]) -> [Roster; 2] {
+    let (old, new) = (first_roster(&economy.fixture), roster(&economy.fixture, 2, members));
+    process.settlement.notaries().appoint(Rosters { latest: new.clone(), earlier: vec![old.clone()] });
+    process.notaries.reach_only(FIRST.into_iter().chain(members));
+    [old, new]
+}
+
+fn listed(process: &Process) -> Vec<u8> {
+    process.settlement.report().notaries.iter().map(|notary| notary.address.0[0]).collect()
+}
+
 #[test]
 fn a_lost_database_and_a_roster_that_never_took_over_sign_no_number_again_whoever_answers() {
     for fresh in [FRESH, [3, 4, 5, 6], [2, 3, 4, 5]] {
@@ -94,19 +124,9 @@ fn a_notary_is_refilled_from_the_others_past_an_entry_that_has_rotted_in_the_dat
     let place = Place::all(&Economy::new(0).fixture.network).swap_remove(0);
     let mut database = place.connect();
     let (_, mut process) = settled_ledger(&mut *database);
-    place
-        .execute("DROP TRIGGER checkpoints_never_change; UPDATE checkpoints SET entry = x'00' WHERE number = 2")
-        .unwrap();
+    rot_second_entry(&place);
     process.notaries.lose_disk(0);
-    for _ in 0..20 {
-        process.step(&mut *database).unwrap();
-        // Notaries are refilled between intervals.
-        while let Some(request) =
-            process.notaries.prepare(&mut process.settlement, &process.lattice, process.now, false)
-        {
-            process.settlement.release(&mut process.lattice, request.run(&mut *database)).unwrap();
-        }
-    }
+    refill_notaries(&mut process, &mut *database);
     assert!(process.settlement.report().notaries.iter().all(|notary| notary.missing_entries == Some(0)));
 }
 
@@ -187,5 +207,81 @@ fn a_ledger_that_has_lost_its_database_fetches_all_from_the_old_notaries_before_
     process.notaries.reach_only(FIRST.into_iter().chain(FRESH));
     process.finish(&mut database);
     assert_eq!((process.settlement.state(), database.tip()), (State::Signing, lost.tip()));
-    assert_eq!(process.settlement.report().notaries.len(), FRESH.len());
+    refill_notaries(&mut process, &mut database);
+    assert_eq!(listed(&process), FRESH);
+}
+
+#[test]
+fn the_listed_notaries_refill_a_database_that_is_lost_during_a_change_of_the_roster() {
+    for are_filled in [false, true] {
+        let mut lost = empty_database();
+        let (mut economy, mut before) = settled_ledger(&mut lost);
+        let [old, new] = appoint(&economy, &mut before, FRESH);
+        let settled = lost.tip().unwrap();
+        economy.grow(8);
+        economy.show(&mut before.lattice);
+        before.finish(&mut lost);
+        assert!(lost.tip().unwrap().number > settled.number, "settlement goes on during the change");
+        if are_filled {
+            refill_notaries(&mut before, &mut lost);
+            assert_eq!(listed(&before), FRESH);
+        }
+
+        before.notaries.reach_only(listed(&before));
+        let (mut process, mut database) = (start(&economy, before.notaries, &[&old, &new]), empty_database());
+        process.finish(&mut database);
+        assert_eq!((process.settlement.state(), database.tip()), (State::Signing, lost.tip()));
+    }
+}
+
+#[test]
+fn one_dead_notary_is_retired_before_its_successor_is_filled() {
+    let mut database = empty_database();
+    let (economy, mut process) = settled_ledger(&mut database);
+    appoint(&economy, &mut process, [1, 2, 3, 4]);
+    process.notaries.reach_only(1..5);
+    process.finish(&mut database);
+    assert_eq!(listed(&process), [1, 2, 3, 4]);
+    assert!(process.settlement.report().notaries[3].missing_entries > Some(0));
+}
+
+#[test]
+fn a_rotten_entry_holds_up_a_change_of_the_roster_only_while_a_notary_can_supply_it() {
+    for is_on_old_notaries in [true, false] {
+        let place = Place::all(&Economy::new(0).fixture.network).swap_remove(0);
+        let mut database = place.connect();
+        let (economy, mut process) = settled_ledger(&mut *database);
+        rot_second_entry(&place);
+        if !is_on_old_notaries {
+            FIRST.into_iter().for_each(|notary| process.notaries.lose_disk(notary));
+        }
+        appoint(&economy, &mut process, FRESH);
+        refill_notaries(&mut process, &mut *database);
+        assert_eq!(listed(&process), FRESH);
+        let notaries = process.settlement.report().notaries;
+        assert_eq!(notaries.iter().all(|notary| notary.missing_entries == Some(0)), is_on_old_notaries);
+    }
+}
+
+#[test]
+fn a_ledger_that_loses_power_in_any_round_of_a_change_needs_only_the_notaries_that_it_listed() {
+    const NEW: [u8; 4] = [1, 2, 3, 4];
+    for rounds in 0.. {
+        let mut database = empty_database();
+        let (economy, mut before) = settled_ledger(&mut database);
+        let [old, new] = appoint(&economy, &mut before, NEW);
+        let proposer = before.settlement.notaries();
+        proposer.link_up(new.members().last().unwrap());
+        let is_over = !(0..rounds).all(|_| before.notaries.answer_once(&mut before.settlement, before.now));
+
+        // Any one notary may be away.
+        let listed = listed(&before);
+        before.notaries.reach_only(listed.iter().copied().filter(|notary| *notary != 1));
+        let mut process = start(&economy, before.notaries, &[&old, &new]);
+        process.finish(&mut database);
+        assert_eq!(process.settlement.state(), State::Signing, "after {rounds} rounds, with {listed:?}");
+        if is_over {
+            return assert_eq!(listed, NEW);
+        }
+    }
 }

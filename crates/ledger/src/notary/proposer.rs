@@ -31,6 +31,8 @@ pub struct Proposer {
     /// Those that the agency appointed before it.
     earlier: Vec<Roster>,
     progress: Option<Signed<Progress>>,
+    /// Rosters that have been replaced, until a quorum has stored that. A ledger that restarts before then needs them.
+    retiring: Vec<Roster>,
     ledger: Option<LedgerView>,
     contacts: BTreeMap<Member, Contact>,
     attempt: Attempt,
@@ -167,6 +169,7 @@ impl Proposer {
             appointed: rosters.latest,
             earlier: rosters.earlier,
             progress: None,
+            retiring: Vec::new(),
             ledger: None,
             attempt: Attempt::Idle,
             chosen: Vec::new(),
@@ -436,10 +439,10 @@ impl Proposer {
         Some(&self.progress.as_ref()?.configuration)
     }
 
-    /// The rosters that are in force, or until a notary has said which, all that may be.
+    /// The rosters that are in force or retiring, or until a notary has said which, all that may be.
     fn possible_rosters(&self) -> Vec<&Roster> {
         match self.configuration() {
-            Some(configuration) => configuration.rosters(),
+            Some(configuration) => self.retiring.iter().chain(configuration.rosters()).collect(),
             None => self.predecessors().chain([&self.appointed]).collect(),
         }
     }
@@ -477,6 +480,8 @@ impl Proposer {
                 return;
             }
             voids_attempt = known.tip != tip || known.configuration.epoch != configuration.epoch;
+            let replaced = known.configuration.rosters().into_iter().filter(|it| !configuration.rosters().contains(it));
+            self.retiring.extend(replaced.cloned());
         }
         let tip_signature = self.key.sign(Domain::Checkpoint, &tip.hash);
         let progress = Progress { configuration, tip, tip_signature };
@@ -491,6 +496,12 @@ impl Proposer {
         let Some(ledger) = self.ledger else { return };
         if let Some(next) = self.next_configuration(ledger) {
             self.learn(&next, ledger.tip);
+        }
+        let has_configuration =
+            |heard: &Heard| heard.state.progress.as_ref().map(|it| &it.configuration) == self.configuration();
+        if !self.retiring.is_empty() && self.has_quorum(has_configuration) {
+            self.retiring.clear();
+            self.review_contacts();
         }
     }
 
@@ -514,8 +525,10 @@ impl Proposer {
             let is_handed_over =
                 self.has_quorum(|heard| heard.state.progress == self.progress && heard.state.vote().is_none());
             let alone = Configuration { outgoing: None, ..current.clone() };
-            // They may have the only copies of entries that the database has lost, and are not asked once they are retired.
-            return if is_handed_over && !awaits_gateways && self.is_at_tip() { Some(alone) } else { None };
+            // They are not asked once they are retired, so the database and their successors must have their entries.
+            let is_copied = self.is_at_tip()
+                && (current.rosters().len() == 1 || current.roster.witnesses().have_stored(|it| self.is_filled(it)));
+            return if is_handed_over && !awaits_gateways && is_copied { Some(alone) } else { None };
         }
         // A mistyped host must not replace a notary that works.
         let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
@@ -527,6 +540,14 @@ impl Proposer {
         }
         let outgoing = Some(Outgoing::Notaries(current.roster.clone()));
         Some(Configuration { epoch: current.epoch + 1, roster: self.appointed.clone(), outgoing })
+    }
+
+    /// Whether it has every released entry, or all back to one that neither the database nor any notary can supply.
+    fn is_filled(&self, member: &Member) -> bool {
+        let contact = &self.contacts[member];
+        let Some(heard) = contact.heard() else { return false };
+        let is_stuck = contact.unsupplied_entry(self.now).is_some_and(|number| !self.may_supply(number));
+        heard.state.tip().number == self.released() && (heard.missing == 0 || is_stuck)
     }
 
     fn review_contacts(&mut self) {
