@@ -13,6 +13,12 @@ After `replace-ledger`, a database from `create-ledger` was refused, since `netw
 
 **Fix.** A ledger with an empty database and another key asks the notaries for the agency's handover. Beside a mirror it takes the mirror's. **Tests.** `empty_database_is_not_refilled_after_a_new_key` and `empty_database_beside_a_later_keys_mirror_is_refused`. It costs nothing.
 
+## A database that was made anew under a running ledger could not be read
+After a new key, a database in PostgreSQL was lost, and `create-ledger` made another while the ledger still ran. The ledger refilled it and signed, but backups failed, and the next start refused the key.
+The handover was written only at a start.
+
+**Fix.** It is also written with entry 1, if the database has none. **Test.** `database_that_is_made_anew_under_a_later_key_cannot_be_read`. It costs one statement in a database's life.
+
 ## A gateway came first, and the signatures were lost
 A restored ledger got its settled blocks back from a gateway, which has no signatures for them. After 5 s it wrote those to its database too. If the notaries came sooner, their entries filled only the database. An owner on an empty disk waited for her last signature for good.
 

@@ -2,6 +2,7 @@
 """A new ledger key and its notaries, the bank's file, lost books and reports."""
 
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from ledger_recovery import (
     pay_finally,
     start,
 )
+from operator_cases import postgres
 from rigs.cases import CASES, case, main
 from rigs.console import call, carry_list, done, funded_phones, register
 from rigs.programme import Programme
@@ -94,6 +96,36 @@ def new_key_from_notaries_folders_waits_for_retired_ones(binary: Path, trigger: 
             notary.start()
         state = start_next_ledger(mesh)
         return state == "signing", f"the new ledger is {state}"
+
+
+@case
+def database_that_is_made_anew_under_a_later_key_cannot_be_read(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A ledger with a new key loses its database in PostgreSQL. With the trigger it runs on while that is made anew."""
+    with postgres() as url, notarised(binary, "a-G") as mesh:
+        payer, payee, ledger = mesh["a G L"]
+        payee.see_final(payer.pay(payee, 1))
+        ledger.stop()
+        ok(mesh, "replace-ledger", "next", "--side", ledger.data, "--trust-notaries", "--database", url, *AS_AGENCY)
+        ledger.flags += ["--database", url, "--unreplicated"]
+        assert start_next_ledger(mesh) == "signing"
+        need(lambda: notaries_have_all(ledger), "whole notaries")
+        if not trigger:
+            ledger.stop()
+        psql = max(Path("/usr/lib/postgresql").glob("*/bin/psql"))
+        # A deadlock with the ledger's transaction may undo the statement.
+        wipe = [str(psql), url, "-c", "DROP SCHEMA public CASCADE; CREATE SCHEMA public"]
+        need(lambda: subprocess.run(wipe, capture_output=True).returncode == 0, "empty database")
+        ok(mesh, "create-ledger", *NET, "--database", url)
+        if not trigger:
+            ledger.start()
+        payee.see_final(payer.pay(payee, 2))
+        backup = mesh.run("backup", "hourly", "--database", url)
+        if backup.returncode:
+            return False, backup.stderr
+        ledger.stop()
+        start(ledger)
+        payee.see_final(payer.pay(payee, 3))
+        return True, "it is backed up, and signs after a restart"
 
 
 @case

@@ -149,6 +149,11 @@ impl Database for Postgres {
                 primary.client.batch_execute("ROLLBACK").await?;
                 return Ok(false);
             }
+            // `create-ledger` knows only the first ledger key, and may have run since this process opened the database.
+            if checkpoint.number == 1 {
+                let [ours, none] = [&self.network, &self.network.with_handover(None)].map(encode_handover);
+                primary.client.execute("UPDATE network SET handover = $1 WHERE handover = $2", &[&ours, &none]).await?;
+            }
             insert_checkpoint(primary, new, &checkpoint.prev, &encoded).await?;
             for piece in postings.chunks(PIECE_ROWS) {
                 insert_postings(primary, checkpoint.number as i64, piece).await?;
