@@ -87,22 +87,32 @@ def clearing_a_neighbour_ends_an_exclusion(binary: Path, trigger: bool) -> tuple
         return paid == 5000, f"after {clicks} she is {status(office, 'new')}, and the round paid {paid}"
 
 
-@case
-def closing_a_duplicate_straight_to_the_original_excludes_it(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """Amal enrols at home, and twice in a camp. Both duplicates are excluded, and the third, which has money on it, is
-    closed to her first. With the trigger she had no ID card the third time."""
+def enrol_three_times(office: Programme, loses_card: bool) -> None:
+    records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
+    for name, place, number in [*records, ("third", "Camp", "" if loses_card else "333444")]:
+        register(office, name, name="Amal Said", place=place, id_number=number)
+        read_list(office, name)
+
+
+def close_two_duplicates(binary: Path, loses_card: bool, closings: list[tuple[str, str]]) -> tuple[bool, str]:
+    """Excludes Amal's later records, and closes these accounts to these heirs. She and a neighbour must be paid."""
     with Programme(binary) as office:
-        records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
-        for name, place, number in [*records, ("third", "Camp", "" if trigger else "333444")]:
-            register(office, name, name="Amal Said", place=place, id_number=number)
-            read_list(office, name)
+        enrol_three_times(office, loses_card)
         decide(office, "second", False)
         decide(office, "third", False)
-        close(office, "third", "first")
+        for account, heir in closings:
+            close(office, account, heir)
         register(office, "bilal")
         read_list(office, "bilal")
         asked, paid = doubts(office), pay_register(office, "June")
         return paid == 10_000, f"she is {status(office, 'first')}, the page asks about {asked}, and two got {paid}"
+
+
+@case
+def closing_a_duplicate_straight_to_the_original_excludes_it(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amal enrols at home, and twice in a camp. Both duplicates are excluded, and the third, which has money on it, is
+    closed to her first. With the trigger she had no ID card the third time."""
+    return close_two_duplicates(binary, trigger, [("third", "first")])
 
 
 @case
@@ -184,10 +194,7 @@ def end_of_a_line_of_duplicates_is_paid_again(binary: Path, trigger: bool) -> tu
     """Amal is paid at home, and enrols twice in a camp. An officer excludes the first two records, and lets the third
     be paid in their place. The round is run again. With the trigger she had no ID card the third time."""
     with Programme(binary) as office:
-        records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
-        for name, place, number in [*records, ("third", "Camp", "" if trigger else "333444")]:
-            register(office, name, name="Amal Said", place=place, id_number=number)
-            read_list(office, name)
+        enrol_three_times(office, loses_card=trigger)
         assert pay_register(office, "June") == 5000
         decide(office, "first", False)
         decide(office, "second", False)

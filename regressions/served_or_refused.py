@@ -4,9 +4,10 @@
 import time
 from pathlib import Path
 
-from agency_cases import close, pay_register
+from agency_cases import pay_register
 from decisions import clear_different_names, doubts, register
-from exclusions import decide, status
+from exclusions import decide
+from paid_once import close_two_duplicates
 from rigs.cases import CASES, case, main
 from rigs.lost_sales import serve_doomed_sale, sign_short_payment
 from rigs.programme import Programme
@@ -157,19 +158,7 @@ def lost_disk_makes_a_tagged_refusal_a_loss(binary: Path, trigger: bool) -> tupl
 def closing_two_duplicates_excludes_their_original(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Amal enrols at home, and twice in a camp. Both duplicates are excluded, and each is closed to the record before
     it. With the trigger she had no ID card the third time."""
-    with Programme(binary) as office:
-        records = [("first", "Ford", "333444"), ("second", "Camp", "333444")]
-        for name, place, number in [*records, ("third", "Camp", "" if trigger else "333444")]:
-            register(office, name, name="Amal Said", place=place, id_number=number)
-            read_list(office, name)
-        decide(office, "second", False)
-        decide(office, "third", False)
-        close(office, "third", "second")
-        close(office, "second", "first")
-        register(office, "bilal")
-        read_list(office, "bilal")
-        asked, paid = doubts(office), pay_register(office, "June")
-        return paid == 10_000, f"she is {status(office, 'first')}, the page asks about {asked}, and two got {paid}"
+    return close_two_duplicates(binary, trigger, [("third", "second"), ("second", "first")])
 
 
 @case

@@ -13,7 +13,6 @@ const GATEWAY: usize = 1;
 const WITNESS: usize = 2;
 const PAYER: usize = 3;
 const PAYEE: usize = 4;
-const STRANGER: usize = 5;
 
 fn payer_behind_link(bytes_a_second: u32) -> Mesh {
     let mut mesh = Mesh::new("LGllll");
@@ -54,6 +53,7 @@ fn a_slow_witness_gets_each_tag_once() {
 
 #[test]
 fn a_burst_on_a_narrow_link_leaves_no_queue_ahead_of_the_next_look_up() {
+    const STRANGER: usize = 5;
     let mut mesh = payer_behind_link(4_000);
     let last = pay_in_a_burst(&mut mesh, 300);
     let order = mesh.order(STRANGER, 1);
