@@ -72,6 +72,23 @@ def daily_backup_copies_rotten_books_over_the_last_good_copy(binary: Path, trigg
         return after.status == 200, f"the backup ended with {said}; after the restore: {after.status} {after.code()}"
 
 
+@case
+def rotten_backup_of_the_books_stops_later_backups(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger one bit of yesterday's backup flips. Today's must be made, and the rotten file must be kept."""
+    with Programme(binary) as office:
+        register(office, "amal")
+        carry_list(office)
+        office.ok("backup", "daily", "--data", "agency")
+        path = office.dir / "daily/books.backup"
+        earlier = bytearray(path.read_bytes())
+        earlier[500] ^= trigger
+        path.write_bytes(earlier)
+        results = [office.run(command, "daily", "--data", "agency") for command in ("backup", "restore")]
+        kept = [file.read_bytes() for file in path.parent.glob("unreadable-*.backup")]
+        is_well = not any(it.returncode for it in results) and kept == [bytes(earlier)] * trigger
+        return is_well, f"{len(kept)} are set aside. {' '.join(it.stderr for it in results)}"
+
+
 def back_up_and_rot(office: Programme, text: bytes = b"Zubaida") -> None:
     office.ok("backup", "daily", "--data", "agency")
     office.stop("agency")

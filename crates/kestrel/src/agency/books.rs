@@ -3,12 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use reqwest::Method;
 
-use crate::client::api::Api;
+use crate::client::api::{Api, code};
 use crate::spinner::busy;
 
 const BACKUP: &str = "books.backup";
@@ -32,22 +32,36 @@ pub fn back_up(data: &Path, to: &Path) -> Result<()> {
     let folder = File::open(to)?;
     folder.try_lock().with_context(|| format!("another backup to {} is under way", to.display()))?;
     let path = to.join(BACKUP);
-    let mut request = api.request(Method::GET, "books/backup");
-    if path.try_exists()? {
-        // Only the node can open it, and tell whether it has anything that the books lack.
-        request = request.body(File::open(&path)?);
+    let earlier = if path.try_exists()? { Some(File::open(&path)?) } else { None };
+    let mut written = write_draft(&api, to, earlier);
+    let is_earlier_unreadable = written.as_ref().is_err_and(|error| code(error) == Some("bad-file"));
+    if is_earlier_unreadable {
+        written = write_draft(&api, to, None);
     }
-    let draft = busy("copying the books", || {
-        let mut answer = api.open(request.timeout(LONGEST))?;
-        let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(to.join(DRAFT))?;
-        answer.copy_to(&mut draft)?;
-        Ok(draft)
-    });
-    draft.with_context(|| format!("nothing was written to {}", path.display()))?.sync_all()?;
+    written.with_context(|| format!("nothing was written to {}", path.display()))?;
+    if is_earlier_unreadable {
+        let aside = to.join(format!("unreadable-{}.backup", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()));
+        fs::rename(&path, &aside)?;
+        eprintln!("The earlier backup is damaged, or is another network's. It is kept as {}.", aside.display());
+    }
     fs::rename(to.join(DRAFT), &path)?;
     folder.sync_all()?;
     println!("The agency's books are in {}. Only its key opens them.", path.display());
     Ok(())
+}
+
+/// Only the node can open the `earlier` backup, and tell whether that has anything which the books lack.
+fn write_draft(api: &Api, folder: &Path, earlier: Option<File>) -> Result<()> {
+    let mut request = api.request(Method::GET, "books/backup").timeout(LONGEST);
+    if let Some(earlier) = earlier {
+        request = request.body(earlier);
+    }
+    busy("copying the books", || {
+        let mut answer = api.open(request)?;
+        let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(folder.join(DRAFT))?;
+        answer.copy_to(&mut draft)?;
+        Ok(draft.sync_all()?)
+    })
 }
 
 pub fn restore(from: &Path, data: &Path) -> Result<()> {
