@@ -86,7 +86,6 @@ test("two visible tabs that get the answer at once hand a sale over once", async
 test("a payment that is risky for want of an earlier sale's amount says so", async (t) => {
   const { stall, resident, till } = await market(t, LIGHT);
   const { id } = await resident.pay(stall, 300);
-  // The list is drawn again at each change of the payment, which can swallow a tap.
   const entry = await until(async () => {
     const now = await stall.call(`history/${id}`);
     return now.stage === "final" && now.claimed && now;
@@ -119,6 +118,22 @@ for (const [how, limit, first, last] of [["control: within her limit", 10_000, "
     assert.equal(await headline(till), last);
   });
 }
+
+test("a tap opens the payment that it has touched, though the list moves under the finger", async (t) => {
+  const { rig, stall, resident, till } = await market(t, LIGHT);
+  for (const notary of rig.notaries) notary.kill("SIGSTOP");
+  const { id } = await resident.pay(stall, 300);
+  await till.locator(".gauge").waitFor();
+  // Finality takes the gauge away, and draws the list again. No test could time that to the length of a tap.
+  await till.evaluate(() => addEventListener("touchend", () => {
+    document.querySelector(".gauge")?.remove();
+    const list = document.querySelector(".history");
+    list.replaceChildren(...list.cloneNode(true).childNodes);
+  }));
+  await till.locator(".history a", { hasText: "3.00" }).tap();
+  await sees(till, ".banner .total", "3.00");
+  assert.ok(till.url().includes(id));
+});
 
 test("the home screen says that the history is incomplete, for as long as the node does", async (t) => {
   const { till } = await market(t, LIGHT);

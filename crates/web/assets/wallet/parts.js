@@ -17,6 +17,23 @@ export function ignoreDoubleTap(element) {
   setTimeout(() => element.classList.remove("unarmed"), ARM_MS);
 }
 
+/** Gives a tap to the link or button that the finger came down on. A browser gives it to whatever has moved there since. */
+export function followTouches() {
+  let touched = null;
+  addEventListener("pointerdown", ({ target }) => (touched = target.closest("a[href], button")), true);
+  addEventListener("pointercancel", () => (touched = null), true);
+  addEventListener("click", (event) => {
+    const meant = touched;
+    touched = null;
+    if (event.pointerType !== "touch" || !meant || meant.contains(event.target)) return;
+    // A link that was drawn again still leads to the same place, but a button that has gone must not act.
+    if (!meant.isConnected && !meant.href) return;
+    event.preventDefault();
+    event.stopPropagation();
+    meant.click();
+  }, true);
+}
+
 /** The address of a screen. */
 export function to(screen, parameters = {}) {
   const given = Object.entries(parameters).filter(([, value]) => value != null);
