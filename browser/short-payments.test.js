@@ -1,8 +1,8 @@
-// A rejected payment that is still owed is not paid again without a question.
+// A rejected payment that is still owed is not paid again without a question, and what makes good a part of a sale counts for it.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { paste } from "./market.js";
+import { GRANTS, ask, market, paste } from "./market.js";
 import { Rig, sees, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
@@ -58,3 +58,41 @@ for (const trigger of [true, false]) {
     if (trigger) await checkRestoredStall(rig, stall, west);
   });
 }
+
+test("the till answers a sale of which a part was lost and repaid", async (t) => {
+  const rig = new Rig(t);
+  rig.forge(GRANTS, [1, 2, 3], [3]);
+  const stall = await rig.phone(2);
+  const drowned = await rig.phone(1, { peers: [stall] });
+  await Promise.all([stall.ready(), drowned.ready()]);
+  const till = await rig.open(stall.link);
+  const code = await ask(till, "20");
+  const part = await drowned.payCode(code, 500);
+  await sees(till, ".note", "paid so far");
+  await drowned.stop("SIGKILL");
+
+  const gateway = await rig.phone(3, { peers: [await rig.ledger()] });
+  const restored = await rig.phone(1, { peers: [gateway] });
+  const rival = await restored.pay(gateway, 30);
+  await until(async () => (await restored.call(`payments/${rival.id}`)).final);
+  await fetch(`http://${stall.at}/v1/peers/${gateway.at}`, { method: "PUT", headers: { Authorization: `Bearer ${stall.token}` } });
+  await until(async () => (await stall.call("history")).payments.some((it) => it.repays === part.id && it.stage === "final"));
+  await until(async () => (await stall.call(`standings/${restored.address}`)).standing === "good");
+  await restored.payCode(code, 1500);
+  await sees(till, ".banner h2", "Hand it over");
+  await sees(till, ".banner .total", "20.00");
+  await sees(till, "main p", "Repayment");
+});
+
+test("its total includes what was recovered of a rejected part", async (t) => {
+  const { stall, resident, till } = await market(t);
+  const { id } = await resident.pay(stall, 1700);
+  const entry = await until(() => stall.call(`history/${id}`));
+  const settled = { ...entry, stage: "final", can_flip: false, advice: "accept", withheld: false };
+  const short = { ...settled, stage: "rejected", shown: "unfunded", advice: "refuse", amount: 500, moved: 300, confirmed: null };
+  const json = { payments: [short, settled], paid: 2000, advice: "accept", arrivals: [] };
+  await till.route("**/v1/requests/*", (route) => route.fulfill({ json }));
+  await till.goto(`${till.url().split("#")[0]}#/sale?amount=2000&key=rice`);
+  assert.equal(await till.locator(".banner .total").innerText(), "20.00");
+  assert.equal(await till.getByText("You asked for").count(), 0);
+});

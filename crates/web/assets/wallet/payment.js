@@ -108,7 +108,7 @@ const toSale = ({ amount, key }) => to("sale", { amount, key });
 const partOf = (sale, payment) => [
   banner("wait", "wait", t("unfinished-sale"), payment),
   h("a.button", { href: toSale(sale) }, t("see-sale")),
-  !payment.repays && reasons(payment),
+  reasons(payment),
 ];
 
 function received(payment) {
@@ -125,6 +125,8 @@ function received(payment) {
  * @param {any} payment
  */
 export function reasons(payment) {
+  // A repayment has no checks of its own. It stands here in place of a rejected part of a sale.
+  if (payment.repays && payment.stage !== "rejected") return [h("p", {}, t("repayment")), meaning(payment)];
   const { money: has, limit } = state.wallet;
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
   const checks = [

@@ -138,13 +138,14 @@ export function sale(request, screen) {
     serve(request.key);
     returnUntil(screen.left);
   }
-  const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, advice }) => {
+  const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, paid, advice }) => {
     if (!advice) {
       location.replace(to("till", request));
       return false;
     }
-    const counted = advice === "refuse" ? payments : payments.filter((payment) => payment.advice !== "refuse");
-    const whole = { ...counted.at(-1), amount: counted.reduce((sum, { amount }) => sum + amount, 0) };
+    const whole = advice === "refuse"
+      ? { ...payments.at(-1), amount: payments.reduce((sum, { amount }) => sum + amount, 0) }
+      : { ...(payments.filter((payment) => payment.advice !== "refuse").at(-1) ?? payments.at(-1)), amount: paid };
     const isPast = advice !== "refuse" && isEarlier(request.key, payments);
     /** @param {Payment} payment */
     const title = (payment) => payments.length > 1 && h("h2.row.instalment", {}, h("span.grow", {}, money(payment.amount)), markOf(payment));
