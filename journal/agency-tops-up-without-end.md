@@ -9,4 +9,6 @@
 
 **What remains.** Such a send is still shown as owed, and the totals count a short retirement in full.
 
-An independent test of this fix saw, in one run with no control, that a short grant stays a loss against its payee's limit after the rest is paid as a new grant. That is open.
+An independent test of this fix found that a short grant stays a loss against its payee's limit after the rest is paid as a new grant, until she saves the limit.
+`a_short_grant_is_no_loss_once_the_rest_is_granted` is expected to fail. The new grant names nothing, so her wallet cannot tell it from a later round's.
+To leave grants out of `lost` would hide a true loss. The cure is a repayment that counts for a named send, and a way for a person to order it. That was not built.

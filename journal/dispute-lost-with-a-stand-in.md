@@ -11,4 +11,6 @@
 **Cost.** Such a payment is Risky until it is final, even if it is honest, like one whose check was delayed.
 
 An independent test of this fix found that an honest payment stays Risky after the merge has ended, if the stall's store changed during it. The build before the fix does so too.
-That was seen once for each kind of change, and is not traced. Probably only finality ends a doubt that was carried over.
+Only finality ends a doubt that was carried over (`Warnings::unanswered`). A full node hears of no kiosk's disputes, so it cannot tell a merge that has ended from one that is held up.
+To end the doubt when she is level with the kiosk would bring back the bug above. The cure is for her full node to go on asking the kiosk, which was not built.
+`so_is_it_if_the_role_changes_during_the_merge` is expected to fail. The end of a stand-in passes on the same warning, and has no test of its own.

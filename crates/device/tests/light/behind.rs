@@ -582,6 +582,47 @@ fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
     assert!(!mesh[STALL].has_stand_in());
 }
 
+/// A merge of the kiosk's is held up, and has disputed a payment to the light stall. Its payer has spent only a cent elsewhere.
+fn honest_payment_in_dispute() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LFGll");
+    mesh.configure(TOWN, Config { inline_bytes: 1024, ..Config::DEFAULT });
+    mesh.join(NODE, LIGHT_STALL);
+    make_backlog(&mut mesh);
+    mesh.publish_to(TOWN);
+    mesh.join(PAYER, TOWN);
+    let earlier = mesh.pay(PAYER, TOWN, 1);
+    mesh.within(30, |mesh| mesh.is_claimed(TOWN, &earlier));
+    mesh.cut_off(PAYER);
+    begin_download(&mut mesh);
+    mesh.join(PAYER, NODE);
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(20, |mesh| mesh[LIGHT_STALL].owners_wallet().unwrap().is_in_dispute(&send));
+    mesh.throughout(5, |mesh| advice(mesh, LIGHT_STALL, &send) == Some(Advice::Wait));
+    assert!(mesh[LIGHT_STALL].keep_all());
+    (mesh, send)
+}
+
+#[test]
+fn an_honest_payment_is_accepted_once_the_merge_that_disputed_it_is_over() {
+    let (mut mesh, send) = honest_payment_in_dispute();
+    finish_download(&mut mesh);
+    mesh.within(150, |mesh| is_accepted(mesh, LIGHT_STALL, &send));
+}
+
+/// An expected failure: only finality ends a dispute that one store has passed to another.
+#[test]
+#[should_panic(expected = "the merge is over")]
+fn so_is_it_if_the_role_changes_during_the_merge() {
+    let (mut mesh, send) = honest_payment_in_dispute();
+    mesh.change_role(LIGHT_STALL);
+    mesh.join(NODE, LIGHT_STALL);
+    finish_download(&mut mesh);
+    mesh.wait(300);
+    assert_eq!(mesh[LIGHT_STALL].lattice().len(), mesh[TOWN].lattice().len());
+    assert!(mesh.is_applied(LIGHT_STALL, &send));
+    assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Accept), "the merge is over");
+}
+
 #[test]
 fn it_accepts_honest_money_once_the_backlog_has_come_or_stopped_or_the_wait_is_over() {
     let endings: [fn(&mut Mesh); 3] = [

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, Hash, Purpose, StoredProof, Verdict};
 use kestrel_light::{Item, Message as Light, Want};
 use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::Config;
@@ -437,4 +437,37 @@ fn her_own_lost_send_is_fetched_from_the_gateway_if_the_nearest_node_lacks_it() 
     let loser = mesh.town.fork(owner, &winner, false);
     mesh.publish_to(GATEWAY);
     mesh.within(300, |mesh| mesh.verdict(owner, &loser) == Some(Verdict::Lost));
+}
+
+/// An expected failure: the new grant does not name the short one, and so looks like that of any later round.
+#[test]
+#[should_panic(expected = "she has had the whole grant")]
+fn a_short_grant_is_no_loss_once_the_rest_is_granted() {
+    let mut mesh = Mesh::new("LGll");
+    let grant = |mesh: &mut Mesh, name: u8, cents: u64| {
+        let (to, purpose) = (mesh.address(STALL), Some(Box::new(Purpose::Name(Hash([name; 32])))));
+        mesh.town.sign(0, Body::Send { to, amount: cents.try_into().unwrap(), minute: MINUTE, purpose })
+    };
+    // A double spend stands in for the new ledger key, which alone can take back money that the agency grants.
+    let income = mesh.town.pay(STRANGER, 0, 150);
+    let reserve = mesh.town.lattice.balance(mesh.town.account(0));
+    let short = grant(&mut mesh, 1, reserve);
+    mesh.publish_to(GATEWAY);
+    mesh.join(GATEWAY, STALL);
+    mesh.within(100, |mesh| mesh.is_claimed(STALL, &short));
+
+    mesh.town.fork(STRANGER, &income, true);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(120);
+    assert_eq!(mesh.verdict(STALL, &short), Some(Verdict::Unfunded));
+    assert_eq!(lost(&mut mesh), Some(150));
+
+    mesh.town.sign(0, Body::Mint { amount: 150.try_into().unwrap(), purpose: None });
+    grant(&mut mesh, 2, 150);
+    mesh.publish_to(LEDGER);
+    mesh.within(120, |mesh| mesh.balance(STALL) == BALANCE + reserve);
+    mesh.wait(120);
+    assert_eq!(lost(&mut mesh), Some(0), "she has had the whole grant");
 }
