@@ -104,3 +104,40 @@ test("expected to fail: another browser does not call an unfinished sale an earl
   await sees(other, ".banner h2", /Earlier sale|Unfinished sale/);
   assert.equal(await headline(other), "Earlier sale", "the bug is fixed");
 });
+
+test("a waiting sale's payment stays pointed out, once the node has forgotten that it counted it", async (t) => {
+  const { stall, resident, till } = await market(t);
+  const { id } = await resident.pay(stall, 1200);
+  const payment = { ...(await until(() => stall.call(`history/${id}`))), stage: "provisional", can_flip: true, advice: "wait" };
+  let json = { payments: [payment], paid: 1200, advice: "wait", arrivals: [] };
+  await till.route("**/v1/requests/*", (route) => route.fulfill({ json }));
+  await tap(till, "Get paid");
+  await till.getByLabel("How much?").fill("12");
+  await tap(till, "Show my code");
+  await sees(till, ".banner h2", "Wait");
+  json = { payments: [], paid: 0, advice: null, arrivals: [{ id, amount: 1200, is_new: false, payment: { ...payment, advice: "risky" } }] };
+  await tap(till, "may be an old payment");
+  await sees(till, ".banner h2", "Risky");
+  await tap(till, "Show my code");
+  await till.locator(".qr").waitFor();
+  const text = await till.locator("main").innerText();
+  assert.doesNotMatch(text, /Not paid yet/);
+  assert.match(text, /may be an old payment/);
+});
+
+test("a code that is scanned again gets a warning, though it needs no receipt", async (t) => {
+  const { stall, resident, till } = await market(t);
+  const { id } = await resident.pay(stall, 1200);
+  await until(() => stall.call(`history/${id}`));
+  const camera = 'export * from "./qr.js?real"; export const scanner = ({ take }) => void take("ur:frame");';
+  await till.route("**/common/qr.js", (route) => route.fulfill({ contentType: "text/javascript", body: camera }));
+  await till.route("**/v1/codes", (route) => route.fulfill({ json: { kind: "payment", id, was_known: true, reply: [] } }));
+  await tap(till, /^Pay$/);
+  await till.getByLabel("Or paste a code").waitFor();
+  await till.reload();
+  await tap(till, "Scan a code");
+  await till.locator("main :is(.banner, .note.care)").first().waitFor();
+  assert.match(await till.locator("main").innerText(), /had that payment already/);
+  await tap(till, "Next");
+  await sees(till, ".banner .total", "12.00");
+});

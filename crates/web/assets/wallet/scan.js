@@ -39,7 +39,7 @@ export function scan({ only, ...origin }, { left }) {
     });
     if (left.aborted) return;
     if (scanned.kind === "partly") return show(progress, h("label", {}, t("code-reading"), h("progress", { max: scanned.of, value: scanned.read })));
-    if (!scanned.reply?.length) return location.replace(backTo(scanned.kind === "payment" ? { ...origin, id: scanned.id } : { id: scanned.id }));
+    if (!scanned.reply?.length && !scanned.was_known) return location.replace(backTo(scanned.kind === "payment" ? { ...origin, id: scanned.id } : { id: scanned.id }));
     sessionStorage.setItem("reply", JSON.stringify(scanned));
     location.replace(to("reply", origin));
   };
@@ -47,7 +47,7 @@ export function scan({ only, ...origin }, { left }) {
 }
 
 /**
- * The code that answers the one just scanned. It gives no advice, which only the till and the history do.
+ * The code that answers the one just scanned, if any, and the warning of an old one. It gives no advice, which only the till and the history do.
  * @param {Origin} origin
  * @param {Screen} screen
  */
@@ -55,11 +55,11 @@ export function reply(origin, { left }) {
   const scanned = JSON.parse(sessionStorage.getItem("reply") ?? "null");
   if (!scanned) return location.replace(backTo(origin));
   const what = scanned.kind === "payment" ? "receipt" : "answer";
+  const hasCode = scanned.reply.length > 0;
   return [
-    heading(t(`code-${what}`), backTo(origin)),
+    heading(t(hasCode ? `code-${what}` : "payment"), backTo(origin)),
     scanned.was_known && note("care", "warning", t("code-known")),
-    qrCode(scanned.reply, left),
-    h("p", {}, t(`code-${what}-means`)),
+    hasCode && [qrCode(scanned.reply, left), h("p", {}, t(`code-${what}-means`))],
     h("button.main", { onclick: () => location.replace(backTo({ ...origin, id: scanned.id ?? origin.id })) }, t("next")),
   ];
 }

@@ -9,7 +9,7 @@ import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, isLastAnswer, noteAnswer, noteName, noteRisky, shownBefore, unfinished } from "./unfinished.js";
+import { begin, finish, hasWaitedFor, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -95,7 +95,7 @@ export function till(request, { watch, left }) {
     if (left.aborted) return;
     if (advice) return location.replace(to("sale", { amount, key }));
     serve(key);
-    const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id));
+    const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id) || (unfinished(key) && hasWaitedFor(key, id)));
     show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo));
     const mayBePaid = unseen.some((arrival) => !amount || arrival.amount === Number(amount));
     if (state.trouble) showUnknown();
@@ -156,7 +156,10 @@ export function sale(request, screen) {
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
     // If the node loses a sale that still waits, the till must point its payments out.
-    if (advice !== "wait") for (const { id } of payments) noteShown(id);
+    for (const { id } of payments) {
+      if (advice === "wait") noteWaiting(request.key, id);
+      else noteShown(id);
+    }
     if (!document.hidden && (isPast || advice === "accept" || advice === "risky")) {
       if (!isPast) {
         if (unfinished(request.key)) sessionStorage.setItem("sale", JSON.stringify({ ...currentSale(), answer: noteAnswer(request.key) }));

@@ -78,6 +78,21 @@ export function shownBefore(key) {
 }
 
 /**
+ * Whether a sale has been shown waiting with this payment. A node that has lost its disk no longer knows that it counted it.
+ * @param {string} key
+ * @param {string} id
+ */
+export const hasWaitedFor = (key, id) => recall("waited", []).includes(`${key} ${id}`);
+
+/**
+ * @param {string} key
+ * @param {string} id
+ */
+export function noteWaiting(key, id) {
+  if (!hasWaitedFor(key, id)) remember("waited", [...recall("waited", []), `${key} ${id}`].slice(-MOST_UNFINISHED));
+}
+
+/**
  * Whether a payment's sale was last shown as Risky. Only the owner knows if she then handed over the goods.
  * @param {string} id
  */
