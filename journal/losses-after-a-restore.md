@@ -13,6 +13,9 @@ The cases are the two `a_cent_claimed_early_hides…` in `regressions/served_or_
 **Cost.** A backdated payment that she has refused counts against her limit once it is final, until she saves the limit. That was already so if it moved nothing, or was final when she first saw it.
 It takes a date before her restore or her first start. `refused_payment_uses_up_her_limit_once_it_is_final` is expected to fail.
 
+We looked again for a cure, and found none that hides no served loss. A sale that the lost disk served also reaches the new disk already rejected, and is also shown as refused there.
+A note that names a request of the new disk proves nothing, since the payer can sign a new note for an old send. By reading, a key that is marked as unused has no lost disk, and so is spared.
+
 ## A second restore forgot a loss that was counted
 **Seen.** With her guard kept, she counted a lost batched sale, and paid somebody. When the same backup was put back again, `lost` was 0.
 
