@@ -13,4 +13,4 @@ Taking the sum off automatically was rejected. The audit fails a retirement that
 **Costs, and what remains.** The books have one more table and an index. The payee waits for one decision, and the books keep no balance after it.
 The payee can still spend both sums, and keeps them if no grant or cash follows, so `a_missing_send_that_comes_after…` is still expected to fail. Books that have lost the round hold nothing.
 Cash that is held for another reason does not end the hold either, even if a person settles it for this one, so the next round asks again (`settled_overpayment_still_holds_a_row`, expected to fail).
-Building the index reads every round, so books with a damaged round must be restored before they open.
+Building the index reads every round, which [at first stopped books with a damaged one](upgrade-of-damaged-books.md).

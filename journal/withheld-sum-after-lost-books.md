@@ -13,4 +13,4 @@ Our first form went on asking after that file, and an independent test so had th
 Books that are restored to between a batch and its file look like such a restart, so a copy that is taken from them ends the question, and counts as what the bank has.
 If the bank has paid only a part of the sum, the person calls it settled, and pays the rest by hand.
 
-An independent test saw, in one run with no control, that the migration takes an earlier build's copy for the first file, so that sum is not held. That is open.
+The first migration [took an earlier build's copy for the first file](upgrade-takes-a-copy.md).

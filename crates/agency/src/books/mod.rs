@@ -36,13 +36,15 @@ mod staff;
 mod statuses;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
+use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::types::Value;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior};
+use rusqlite::{Batch, Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior};
 
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::{Correction, Details};
@@ -238,17 +240,47 @@ fn schema(db: &Connection) -> Result<Vec<String>> {
     Ok(db.prepare(query)?.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?)
 }
 
+fn version(db: &Connection) -> Result<usize> {
+    Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
 /// Applies the migrations that the file lacks, all or none.
+///
+/// An index of a damaged table is left out, so that the sound tables stay in use. [`Books::check`] still reports the damage.
 fn migrate(db: &mut Connection, migrations: &[&str]) -> Result<()> {
-    let version = |db: &Connection| db.pragma_query_value(None, "user_version", |row| row.get::<_, usize>(0));
     if version(db)? == migrations.len() {
         return Ok(());
     }
     db.pragma_update(None, "journal_mode", "WAL")?;
+    let mut left_out = BTreeSet::new();
+    // SQLite refuses further writes in a transaction that has met damage, so each such index takes a new one.
+    loop {
+        let known = left_out.len();
+        match try_to_migrate(db, migrations, &mut left_out) {
+            Err(Error::Damaged) if left_out.len() > known => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Skips the statements in `left_out`. If an index cannot be built, it adds that one, and fails.
+fn try_to_migrate(db: &mut Connection, migrations: &[&str], left_out: &mut BTreeSet<String>) -> Result<()> {
     let transaction = db.transaction()?;
     let before = version(&transaction)?;
     for migration in migrations.get(before..).ok_or(Error::Newer)? {
-        transaction.execute_batch(migration)?;
+        let mut statements = Batch::new(&transaction, migration);
+        while let Some(mut statement) = statements.next()? {
+            let text = statement.expanded_sql().unwrap_or_default();
+            if left_out.contains(&text) {
+                continue;
+            }
+            if let Err(error) = statement.raw_query().next() {
+                if text.contains("CREATE INDEX") {
+                    left_out.insert(text);
+                }
+                return Err(error.into());
+            }
+        }
     }
     if (before + 1..=migrations.len()).contains(&INDEXED_SINCE) {
         index::rebuild(&transaction)?;
@@ -259,6 +291,8 @@ fn migrate(db: &mut Connection, migrations: &[&str]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_lattice::{Address, BlockId, Hash};
+
     use super::*;
 
     #[test]
@@ -274,6 +308,54 @@ mod tests {
 
             migrate(&mut db, &[MIGRATIONS, &["CREATE TABLE later (x)"]].concat()).unwrap();
             assert!(matches!(Books::open(&path), Err(Error::Newer)));
+        }
+    }
+
+    /// Books as an earlier version has left them.
+    fn earlier_books(folder: &Path, version: usize, rows: &str) -> Connection {
+        let mut db = Connection::open(folder.join(FILE)).unwrap();
+        migrate(&mut db, &MIGRATIONS[..version]).unwrap();
+        db.execute_batch(rows).unwrap();
+        db
+    }
+
+    #[test]
+    fn the_upgrade_takes_no_copy_for_a_first_file() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(earlier_books(folder.path(), 8, "INSERT INTO transfers VALUES (7, 'stall', 'Stall', '111', 'KES')"));
+        assert_eq!(Books::open(&folder.path().join(FILE)).unwrap().originals().unwrap(), BTreeSet::new());
+    }
+
+    #[test]
+    fn books_with_a_damaged_page_in_an_old_round_open_after_the_upgrade() {
+        let send = BlockId { account: Address([1; 32]), seq: 1, hash: Hash([2; 32]) };
+        let rows = format!(
+            "INSERT INTO settings VALUES ('currency', 'KES');
+             INSERT INTO rounds (id, series, programme, file_hash, time, confirmed, row_count, cents)
+             VALUES (1, zeroblob(24), 'May', x'01', 0, '', 900, 900), (2, zeroblob(24), 'May', x'02', 0, '', 1, 5);
+             WITH RECURSIVE lines (line) AS (SELECT 1 UNION SELECT line + 1 FROM lines WHERE line < 900)
+             INSERT INTO round_rows SELECT 1, line, zeroblob(32), 1, 'row ' || line, NULL FROM lines;
+             INSERT INTO round_rows VALUES (2, 1, zeroblob(32), 5, '{send}', NULL)"
+        );
+        for (version, is_damaged) in [(4, false), (4, true), (8, true)] {
+            let folder = tempfile::tempdir().unwrap();
+            let (db, path) = (earlier_books(folder.path(), version, &rows), folder.path().join(FILE));
+            let first_leaf =
+                "SELECT pgoffset FROM dbstat WHERE name = 'round_rows' AND pagetype = 'leaf' ORDER BY path";
+            let offset: usize = db.query_row(first_leaf, [], |row| row.get(0)).unwrap();
+            drop(db);
+            if is_damaged {
+                let mut file = fs::read(&path).unwrap();
+                file[offset] ^= 0x40;
+                fs::write(&path, file).unwrap();
+            }
+
+            let books = Books::open(&path).unwrap();
+            assert_eq!(books.currency().unwrap(), "KES");
+            books.check_register().unwrap();
+            assert_eq!(Vec::from_iter(books.grants_for_sends().unwrap().iter().map(|grant| grant.send)), [send]);
+            assert_eq!(matches!(books.check(), Err(Error::Damaged)), is_damaged);
+            assert_eq!(matches!(books.round(1), Err(Error::Damaged)), is_damaged);
         }
     }
 }

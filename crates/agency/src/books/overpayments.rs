@@ -4,7 +4,10 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_wallet::names::Series;
 use rusqlite::params;
 
-use super::{Books, Result};
+use super::{Books, Error, Result};
+
+/// Its series, payee, reference and cents.
+type RowForSend = ([u8; 24], [u8; 32], String, u64);
 
 /// A row of a round whose reference is a send.
 #[derive(Debug, Clone, Copy)]
@@ -22,15 +25,10 @@ pub struct GrantForSend {
 impl Books {
     /// Those that were due or paid, and about which nobody has decided since.
     pub fn grants_for_sends(&self) -> Result<Vec<GrantForSend>> {
-        let query = "SELECT series, address, reference, round_rows.cents
-                     FROM round_rows INDEXED BY rows_for_sends JOIN rounds ON round = id
-                     WHERE length(reference) > 100 AND fault IS NULL";
         let mut is_decided =
             self.db.prepare("SELECT 1 FROM decided_overpayments WHERE address = ? AND reference = ?")?;
         let mut grants = Vec::new();
-        for (series, payee, reference, cents) in
-            self.list(query, [], |row| <(_, [u8; 32], String, _)>::try_from(row))?
-        {
+        for (series, payee, reference, cents) in self.rows_for_sends()? {
             if let Ok(send) = reference.parse::<BlockId>()
                 && !is_decided.exists(params![payee, send.to_string()])?
             {
@@ -38,6 +36,28 @@ impl Books {
             }
         }
         Ok(grants)
+    }
+
+    /// Books that were damaged before their upgrade may lack the index. A round that cannot be read then counts as lost.
+    fn rows_for_sends(&self) -> Result<Vec<RowForSend>> {
+        let read = |index: &str, condition: &str| {
+            let query = format!(
+                "SELECT series, address, reference, round_rows.cents FROM round_rows {index} JOIN rounds ON round = id
+                 WHERE length(reference) > 100 AND fault IS NULL {condition}"
+            );
+            self.list(&query, [], |row| RowForSend::try_from(row))
+        };
+        if self.db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'rows_for_sends'")?.exists([])? {
+            return read("INDEXED BY rows_for_sends", "");
+        }
+        let mut rows = Vec::new();
+        for round in self.list("SELECT id FROM rounds", [], |row| row.get::<_, u64>(0))? {
+            match read("", &format!("AND round = {round}")) {
+                Err(Error::Damaged) => {}
+                found => rows.extend(found?),
+            }
+        }
+        Ok(rows)
     }
 
     /// Records that a person who was told of these has decided what their payees get.
