@@ -7,7 +7,7 @@
 
 **Tests.** `the_agencys_wallet_tops_up_no_named_send`, and `short_retirement_uses_up_every_later_mint` on real processes.
 
-**What remains.** Such a send is still shown as owed, and the totals count a short retirement in full.
+**What remains.** Such a send is still shown as owed. The totals [counted a short retirement in full](short-retirement-in-the-totals.md).
 
 An independent test of this fix found that a short grant stays a loss against its payee's limit after the rest is paid as a new grant, until she saves the limit.
 `a_short_grant_is_no_loss_once_the_rest_is_granted` is expected to fail. The new grant names nothing, so her wallet cannot tell it from a later round's.

@@ -124,6 +124,15 @@ impl Batch {
     pub fn is_final(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         lattice.status(self.last).is_final
     }
+
+    /// The cents that have left the reserve. They are fewer than its sum if a new ledger key has voided what funded it.
+    fn moved(&self, lattice: &Lattice<impl BlockStore>) -> u64 {
+        let (agency, end) = (lattice.fields(self.last).account, self.number + self.retired.len() as u32);
+        if lattice.first_short_send(agency).is_none_or(|short| short >= end) {
+            return self.cents;
+        }
+        sum(lattice.winners(agency).iter_from(self.number).take(self.retired.len()).map(|at| lattice.moved(at)))
+    }
 }
 
 impl CashBook {
@@ -314,7 +323,7 @@ impl CashBook {
 
     /// Where all the money is.
     pub fn money(&self, lattice: &Lattice<impl BlockStore>) -> Money {
-        let (money, redeemed) = (Money::of(lattice), sum(self.batches.iter().map(|batch| batch.cents)));
+        let (money, redeemed) = (Money::of(lattice), sum(self.batches.iter().map(|batch| batch.moved(lattice))));
         let owed = sum(self.owed(&Withheld::new()).iter().map(|redemption| redemption.amount.cents()));
         Money { unclaimed: money.unclaimed.saturating_sub(redeemed), redeemed, owed, ..money }
     }

@@ -60,6 +60,24 @@ fn only_what_a_final_payment_moved_is_owed() {
 }
 
 #[test]
+fn a_short_retirement_counts_only_as_far_as_it_was_funded() {
+    let (mut town, mut book) = (Town::new(&[100, 100]), CashBook::default());
+    let send = town.pay(1, 0, 10);
+    town.sign(2, Body::send(send.account, 7.try_into().unwrap(), 0));
+    town.anchor();
+    let reserve = town.lattice.balance(town.account(0));
+    retire(
+        &mut town,
+        &Redemption { send, amount: (reserve + 30).try_into().unwrap(), ordinal: send.seq, received: 0 },
+        7,
+    );
+    assert_eq!(totals(&town, &mut book), (0, reserve));
+    town.anchor();
+    assert_eq!(totals(&town, &mut book), (0, reserve));
+    assert_eq!(book.money(&town.lattice).unclaimed, 7);
+}
+
+#[test]
 fn a_restored_agency_that_forks_retires_each_payment_once_and_adds_to_no_earlier_batch() {
     let (mut town, mut book, mut names) = (Town::new(&[100, 100]), CashBook::default(), NameIndex::default());
     for (stall, cents) in [(1, 10), (1, 10), (2, 40)] {
