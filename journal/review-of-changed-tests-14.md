@@ -9,7 +9,7 @@ The reader wrote none of these changes.
 | `light/losses.rs` | **No** | Its payment got a later date, which left the backdated one untested. That one counts as a loss. `a_backdated_payment_that_comes_already_rejected…` now shows it, as an expected failure. |
 | The audit's `…a_victim_whose_own_send_waits` | Another workload | Its assertions are stricter, but its send became a claimed one. The first workload passes, and is a test again. |
 | The agency's other tests | Yes | They follow new signatures, or assert more. The test of flipped bits leaves out the first page, which has only the schema. |
-| `same_file_pays_a_duplicate_after_lost_books` | Nearly | It pays the file once more, before the list. A first payment after the list is no longer tried. |
+| `same_file_pays_a_duplicate_after_lost_books` | Nearly | It pays the file once more, before the list. A first payment after the list was no longer tried. It is again, and `so_does_it_if_it_is_paid_before_that_list_too` has the longer workload. |
 | The other regression cases | Yes | Steps moved into helpers. Two give `--ignore-notaries` to a ledger whose notaries have lost their disks. |
 
 ## From 4727a333 to 992a923f

@@ -178,19 +178,25 @@ def refused_bank_file_freezes_a_wrong_account(binary: Path, trigger: bool) -> tu
 
 @case
 def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The books are lost, and only the duplicate's list comes again."""
-    return pay_again_after_one_list(binary, trigger, is_paid_list=False)
+    """The books are lost, and only the duplicate's list comes again. The file is not paid until then."""
+    return pay_again_after_one_list(binary, trigger, is_paid_list=False, pays_before=False)
+
+
+@case
+def so_does_it_if_it_is_paid_before_that_list_too(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same, but the file is also paid from the empty books."""
+    return pay_again_after_one_list(binary, trigger, is_paid_list=False, pays_before=True)
 
 
 @case
 def so_does_it_after_only_the_paid_accounts_list(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The books are lost, and only the paid account's list comes again."""
-    return pay_again_after_one_list(binary, trigger, is_paid_list=True)
+    return pay_again_after_one_list(binary, trigger, is_paid_list=True, pays_before=True)
 
 
-def pay_again_after_one_list(binary: Path, trigger: bool, is_paid_list: bool) -> tuple[bool, str]:
+def pay_again_after_one_list(binary: Path, trigger: bool, is_paid_list: bool, pays_before: bool) -> tuple[bool, str]:
     """An office's own file has two accounts of one household, and one is left out. The agency's node restarts,
-    with the trigger on an empty disk. The same file is paid again, before and after one kiosk's list."""
+    with the trigger on an empty disk. The same file is paid again after one kiosk's list, and perhaps before it."""
     with Programme(binary) as office:
         office.kiosk("far")
         first = register(office, "a", id_number="12345678")
@@ -203,7 +209,8 @@ def pay_again_after_one_list(binary: Path, trigger: bool, is_paid_list: bool) ->
         need(lambda: len(done(office, "GET export/statement.csv").rows()) == 1, "one final grant")
         is_far = second in str(done(office, "GET export/statement.csv").rows())
         restart_agency(office, loses_disk=trigger)
-        office.grants(file, "May food", "--pay", "--skip-faults")
+        if pays_before:
+            office.grants(file, "May food", "--pay", "--skip-faults")
         if is_far == is_paid_list:
             carry_list(office, "far")
         else:
