@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 from after_recovery import restart_agency
-from agency_cases import paid_by
+from agency_cases import close, known_at_agency, paid_by
 from corrections import make_batch, transfers
 from ledger_recovery import NET, equivocate, follow_new_key, name_new_key, notarised, ok, pay_finally, start
 from rigs.cases import CASES, case, main
@@ -159,6 +159,49 @@ def settled_overpayment_still_holds_a_row(binary: Path, trigger: bool) -> tuple[
         file = f"address,cents\n{stall},5000\n".encode()
         faults = done(office, "POST grants/check?programme=June", file).json()["faults"]
         return not faults, f"it was held as {held}, and the next round says {faults}"
+
+
+@case
+def confirmed_row_skips_a_hold_that_was_not_shown(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A file has a closed phone and its heir. With the trigger the books have lost the programme's first round, and a
+    person confirms each row that the dry run holds for that alone. The household must be paid once."""
+    with Programme(binary) as office:
+        first, old, new = (office.enrol(name) for name in ("first", "old", "new"))
+        known_at_agency(office, "first", "old", "new")
+        office.grant(["first"], 100, "June")
+        close(office, "old", "new")
+        restart(office, trigger)
+        done(office, f"PUT households/{new}", {"name": "new", "members": 1})
+        need(lambda: office.get("agency", f"closings/{old}").get("state") == "closed", "closing")
+        file = f"address,cents\n{first},100\n{old},5000\n{new},5000\n"
+        faults = done(office, "POST grants/check?programme=June", file.encode()).json()["faults"]
+        reasons = {it["line"]: [one["code"] for one in (it, *it.get("also", []))] for it in faults}
+        lines = ",".join(str(line) for line, codes in reasons.items() if codes == ["lost-records"])
+        paid = office.grants(file, "June", "--pay", "--skip-faults", "--confirm", lines)
+        is_well = paid_by(office, "June") == 5100 and "line 4 is for its heir" in paid.stdout
+        return is_well and (lines == "4") == trigger, f"the dry run holds {reasons}: {paid.stdout}{paid.stderr}"
+
+
+@case
+def round_pays_a_stolen_phone_whose_closing_waits(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stolen phone is ordered closed to its replacement, with the trigger beyond the day's quota. A file has only the
+    stolen one. It must be paid once that is closed, and not before."""
+    with Programme(binary) as office:
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "0" if trigger else "1")
+        stolen, new = office.enrol("stolen"), office.enrol("new")
+        known_at_agency(office, "stolen", "new")
+        order, state = {"account": stolen, "heir": new}, "over-quota" if trigger else "closed"
+        need(lambda: done(office, "POST closings", order).json()["state"] == state, "the ledger's answer")
+        file = f"address,cents\n{stolen},5000\n".encode()
+        held = [it["code"] for it in done(office, "POST grants/check?programme=June", file).json()["faults"]]
+        if held != ["closing-waits"] * trigger:
+            return False, f"the dry run holds {held}"
+        office.stop("ledger")
+        office.start("ledger")
+        close(office, "stolen", "new")
+        office.grant(["stolen"], 5000, "June")
+        return paid_by(office, "June") == 5000, f"the dry run held {held}"
 
 
 @case

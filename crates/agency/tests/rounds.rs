@@ -71,6 +71,7 @@ impl Agency {
             is_screened: false,
             unnamed_from: Some(self.first_seq),
             closings: self.closings(),
+            being_replaced: Default::default(),
             minute: 0,
         };
         let record = self.record();
@@ -83,6 +84,7 @@ impl Agency {
             match outcome {
                 Outcome::Paid(_) => run.paid.push(row.line),
                 Outcome::Fault(fault) => run.faults.push((row.line, fault)),
+                Outcome::HeldBack(reasons) => run.faults.push((row.line, reasons[0])),
                 Outcome::Due(order) => {
                     run.due.push(row.line);
                     orders.push(order);
@@ -360,6 +362,26 @@ fn a_file_with_a_closed_account_and_its_heir_pays_only_the_heir() {
     assert_eq!(agency.check("May", "{1},50,a", "").0, run(&[2], &[], &[]));
     assert_eq!(agency.pay(file, ""), run(&[3], &[], &[(2, Fault::HeirListed(3))]));
     assert_eq!(agency.pay(file, ""), run(&[], &[3], &[(2, Fault::PaidOtherAccount(50))]));
+}
+
+#[test]
+fn a_file_with_two_closed_accounts_of_one_heir_pays_only_the_first() {
+    let (mut agency, file) = (Agency::new(), "{2},50,a {1},50,a");
+    agency.close(1, 3);
+    assert_eq!(agency.check("May", file, "").0, run(&[2, 3], &[], &[]));
+    agency.ordered = vec![(2, 3)];
+    let with_heir = run(&[4], &[], &[(2, Fault::HeirListed(4)), (3, Fault::HeirListed(4))]);
+    assert_eq!(agency.check("May", "{2},50,a {1},50,a {3},50,a", "").0, with_heir);
+    assert_eq!(agency.check("May", file, "3").0, run(&[2, 3], &[], &[]));
+    assert_eq!(agency.pay(file, ""), run(&[2], &[], &[(3, Fault::HeirListed(2))]));
+    assert_eq!(agency.pay(file, ""), run(&[], &[2], &[(3, Fault::PaidOtherAccount(50))]));
+}
+
+#[test]
+fn a_closed_heir_is_paid_though_its_earlier_phone_comes_first() {
+    let mut agency = Agency::new();
+    agency.ordered = vec![(1, 2), (2, 3)];
+    assert_eq!(agency.pay("{1},50,a {2},50,a", ""), run(&[3], &[], &[(2, Fault::HeirListed(3))]));
 }
 
 #[test]

@@ -70,8 +70,8 @@ impl RoundRow {
     }
 
     /// A sound row, and what is to be done with it.
-    pub fn judged(Grant { line, to, amount, reference, .. }: Grant, outcome: Outcome) -> Self {
-        let fault = if let Outcome::Fault(fault) = outcome { Some(fault.code().into()) } else { None };
+    pub fn judged(Grant { line, to, amount, reference, .. }: Grant, outcome: &Outcome) -> Self {
+        let fault = outcome.faults().first().map(|fault| fault.code().into());
         Self { line, grant: Some((to, amount)), reference, fault }
     }
 }

@@ -53,8 +53,10 @@ pub enum Fault {
         .0 / 100, .0 % 100
     )]
     PaidOtherAccount(u64),
-    /// Its payee is closed, and that line is for the heir.
-    #[error("held back, since that account is closed, and line {0} is for its heir")]
+    /// Its payee is closed, and that line is for the heir, or for another account that is closed to that heir.
+    #[error(
+        "held back, since that account is closed, and line {0} is for its heir, or for another account with that heir"
+    )]
     HeirListed(u64),
     /// That earlier line has the same payee and reference.
     #[error("a duplicate of line {0}")]
@@ -87,6 +89,11 @@ pub enum Fault {
     /// Its payee's line of heirs ends at the agency.
     #[error("held back, since that account or its heir is closed to the agency, so the grant would come straight back")]
     ClosedToAgency,
+    /// The account that would get the money is to be closed to another phone, and is still open.
+    #[error(
+        "held back, since the ledger has yet to close that account or its heir, so whoever has its phone could spend the grant: pay once it is closed"
+    )]
+    ClosingWaits,
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -140,6 +147,7 @@ impl Fault {
             Self::LostRecords => "lost-records",
             Self::Overpaid(_) => "overpaid",
             Self::ClosedToAgency => "closed-to-agency",
+            Self::ClosingWaits => "closing-waits",
             Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",

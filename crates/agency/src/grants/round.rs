@@ -46,12 +46,14 @@ pub struct Round {
     pub unnamed_from: Option<u32>,
     /// They count as if they were carried out.
     pub closings: OrderedClosings,
+    /// The accounts that those will close to another phone. Until then, a thief may spend what they get.
+    pub being_replaced: BTreeSet<Address>,
     /// This device's clock.
     pub minute: u32,
 }
 
 /// What to do with a row.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub enum Outcome {
     /// Nothing: it has been paid.
     Paid(AgencyPayment),
@@ -59,6 +61,19 @@ pub enum Outcome {
     Due(NamedOrder),
     /// Report this.
     Fault(Fault),
+    /// Report all these reasons, since confirming the row overrides them all. There is at least one.
+    HeldBack(Vec<Fault>),
+}
+
+impl Outcome {
+    /// Why the row is not paid. The chief reason comes first.
+    pub fn faults(&self) -> &[Fault] {
+        match self {
+            Self::Paid(_) | Self::Due(_) => &[],
+            Self::Fault(fault) => std::slice::from_ref(fault),
+            Self::HeldBack(reasons) => reasons,
+        }
+    }
 }
 
 /// Line numbers, written as `5,9-12`.
@@ -79,19 +94,24 @@ impl Round {
             return matching.outcomes;
         }
 
-        let held_back = self.reason_to_hold_back(record, &payments, &matching);
-        let accounts_hold = self.hold_on_account(record, &to);
+        let programmes_holds = self.reasons_to_hold_back(record, &payments, &matching);
+        let accounts_holds = self.holds_on_account(record, &to);
         let is_enrolled = record.lattice.enrolled(&to).is_some();
         let has_void_voucher = record.lattice.enrolled(&to).is_some_and(|payee| record.lattice.has_void_voucher(payee));
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
             let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
-            match held_back.or_else(|| self.possible_grant_for_send(record, row)).or(accounts_hold) {
+            let mut holds = programmes_holds.clone();
+            if !matches!(holds.first(), Some(Fault::PaidBefore(_))) {
+                holds.extend(self.possible_grant_for_send(record, row));
+            }
+            holds.extend(&accounts_holds);
+            match holds.first() {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
                 _ if self.held_back.contains_key(&to) => outcomes.push((row, Outcome::Fault(self.held_back[&to]))),
-                Some(fault) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::Fault(fault))),
+                Some(_) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::HeldBack(holds))),
                 _ => due.push(row),
             }
         }
@@ -132,14 +152,19 @@ impl Round {
     }
 
     /// What holds back any programme's rows for an account. A closing that is only ordered may yet lapse.
-    fn hold_on_account(&self, record: &AgencyRecord<impl BlockStore>, to: &Address) -> Option<Fault> {
-        let lattice = record.lattice;
+    fn holds_on_account(&self, record: &AgencyRecord<impl BlockStore>, to: &Address) -> Vec<Fault> {
+        let (lattice, mut holds) = (record.lattice, Vec::new());
         let heirs = Succession::of(lattice, &OrderedClosings::default(), to).heirs;
-        let last_heir = lattice.account(heirs.last().unwrap_or(to)).and_then(|account| lattice.heir(account));
+        let recipient = heirs.last().unwrap_or(to);
+        let last_heir = lattice.account(recipient).and_then(|account| lattice.heir(account));
         if last_heir.is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address()) {
-            return Some(Fault::ClosedToAgency);
+            holds.push(Fault::ClosedToAgency);
         }
-        self.overpaid.get(to).copied().map(Fault::Overpaid)
+        holds.extend(self.overpaid.get(to).copied().map(Fault::Overpaid));
+        if self.being_replaced.contains(recipient) {
+            holds.push(Fault::ClosingWaits);
+        }
+        holds
     }
 
     /// Only the wallet log says which send a grant made good. So once that is lost, any programme's payment may be the one.
@@ -154,20 +179,20 @@ impl Round {
         if paid.is_empty() { None } else { Some(Fault::PaidBefore(total_cents(&paid))) }
     }
 
-    fn reason_to_hold_back(
+    fn reasons_to_hold_back(
         &self,
         record: &AgencyRecord<impl BlockStore>,
         payments: &BTreeMap<u32, AgencyPayment>,
         matching: &Matching,
-    ) -> Option<Fault> {
+    ) -> Vec<Fault> {
         // A run was interrupted between two rows of this account, and the file still has the rows that were paid.
         let approved = payments.values().filter_map(|payment| payment.name).map(|name| name.approved & !SCREENED).max();
         let rows = payments.len() + matching.unpaid.len();
         if matching.unmatched.is_empty() && approved.is_some_and(|approved| rows <= approved as usize) {
-            return None;
+            return Vec::new();
         }
 
-        let to = matching.unpaid[0].to;
+        let (to, mut reasons) = (matching.unpaid[0].to, Vec::new());
         let mut paid = Vec::from_iter(payments.values().chain(&matching.unnamed).copied());
         let last_unnamed = record.unnamed_payments(&to).map(|payment| payment.seq).max();
         if paid.is_empty() && last_unnamed.is_some() {
@@ -178,24 +203,51 @@ impl Round {
             );
         }
         if !paid.is_empty() {
-            return Some(Fault::PaidBefore(total_cents(&paid)));
+            reasons.push(Fault::PaidBefore(total_cents(&paid)));
         }
 
         let Succession { heirs, others } = Succession::of(record.lattice, &self.closings, &to);
-        paid.extend(others.iter().flat_map(|other| record.payments(&self.programme.series(), other).into_values()));
+        let paid =
+            Vec::from_iter(others.iter().flat_map(|it| record.payments(&self.programme.series(), it).into_values()));
         if !paid.is_empty() {
-            return Some(Fault::PaidOtherAccount(total_cents(&paid)));
+            reasons.push(Fault::PaidOtherAccount(total_cents(&paid)));
         }
         let twins = self.twins.get(&to).map_or(&[][..], Vec::as_slice);
         if twins.iter().any(|twin| !record.payments(&self.programme.series(), twin).is_empty()) {
-            return Some(Fault::PaidTwin);
+            reasons.push(Fault::PaidTwin);
         }
         let unnamed = others.iter().chain(twins).flat_map(|other| record.unnamed_payments(other)).map(|it| it.seq);
-        match (unnamed.chain(last_unnamed).max(), self.unnamed_from) {
-            (Some(last), Some(first)) if last >= first => Some(Fault::PaidBeforeUpgrade),
-            _ if self.has_lost_records => Some(Fault::LostRecords),
-            _ => heirs.iter().find_map(|heir| self.payees.get(heir)).map(|line| Fault::HeirListed(*line)),
+        if let (Some(last), Some(first)) = (unnamed.chain(last_unnamed).max(), self.unnamed_from)
+            && last >= first
+        {
+            reasons.push(Fault::PaidBeforeUpgrade);
         }
+        if self.has_lost_records {
+            reasons.push(Fault::LostRecords);
+        }
+        if !heirs.is_empty() {
+            let line = self.line_of_any(&heirs).or_else(|| self.earlier_line_for_same_heir(record, &to, &others));
+            reasons.extend(line.map(Fault::HeirListed));
+        }
+        reasons
+    }
+
+    fn line_of_any(&self, accounts: &[Address]) -> Option<u64> {
+        accounts.iter().find_map(|account| self.payees.get(account).copied())
+    }
+
+    /// Of several closed accounts whose money ends at one heir, the first in the file is paid, unless its own heir has a row.
+    fn earlier_line_for_same_heir(
+        &self,
+        record: &AgencyRecord<impl BlockStore>,
+        to: &Address,
+        others: &BTreeSet<Address>,
+    ) -> Option<u64> {
+        let own_line = self.payees.get(to)?;
+        let listed = BTreeMap::from_iter(others.iter().filter_map(|other| Some((*self.payees.get(other)?, other))));
+        let has_no_listed_heir =
+            |other| self.line_of_any(&Succession::of(record.lattice, &self.closings, other).heirs).is_none();
+        listed.range(..own_line).find(|(_, other)| has_no_listed_heir(other)).map(|(line, _)| *line)
     }
 }
 

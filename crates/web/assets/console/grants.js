@@ -9,7 +9,7 @@ import { attempt, card, failure, field, table, tile } from "./parts.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
-const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency"];
+const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits"];
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.
@@ -104,14 +104,16 @@ export function summary({ columns, amounts, warnings, strangers }) {
 
 /**
  * A row that is held back has a box to tick. There is none that ticks them all, since that would pay a round twice.
- * @param {{line: number, code: string, first_line: ?number, paid: ?number}[]} faults
+ * @param {{line: number, code: string, first_line: ?number, paid: ?number, also: object[]}[]} faults
  * @param {Round} round
  * @param {Element} outcome
  */
 function faultList(faults, round, outcome) {
-  const row = ({ line, code, first_line, paid }) => {
+  const reason = ({ code, first_line, paid }) => t(`fault-${code}`, { line: first_line ?? 0, amount: money(paid ?? 0) });
+  const row = (fault) => {
+    const { line, code, also } = fault;
     const box = HELD_BACK.includes(code) && h("label.row", {}, h("input", { type: "checkbox", name: "line", value: line }), t("confirm-row"));
-    return [count(line), [t(`fault-${code}`, { line: first_line ?? 0, amount: money(paid ?? 0) }), box]];
+    return [count(line), [reason(fault), also.map((other) => h("div", {}, reason(other))), box]];
   };
   const shown = faults.slice(0, MOST_FAULTS);
   const onsubmit = attempt(outcome, () => {

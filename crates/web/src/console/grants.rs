@@ -109,17 +109,20 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency` or `heir-listed` is held back, and can be
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,
-    /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the heir's line.
+    /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the line whose money reaches the same heir.
     first_line: Option<u64>,
     /// For `paid-before`, the cents that the programme has paid that account. For `paid-other-account`, the other one.
     /// For `overpaid`, the cents of its grants for missing sends that have arrived since.
     paid: Option<u64>,
+    /// The other reasons for which it is held back. `detail` has them too, since confirming the row overrides them all.
+    #[schema(no_recursion)]
+    also: Vec<BadRow>,
 }
 
 /// One line of the answer. The last has `done` or a `problem`, unless the node stopped.
@@ -294,13 +297,19 @@ impl Run {
 }
 
 impl BadRow {
-    fn of((line, fault): (u64, Fault)) -> Self {
+    fn of((line, faults): (u64, Vec<Fault>)) -> Self {
+        let detail = Vec::from_iter(faults.iter().map(Fault::to_string)).join(". It is also ");
+        let also = faults[1..].iter().map(|fault| Self::with_one(line, *fault)).collect();
+        Self { detail, also, ..Self::with_one(line, faults[0]) }
+    }
+
+    fn with_one(line: u64, fault: Fault) -> Self {
         let (first_line, paid) = match fault {
             Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
             Fault::PaidBefore(cents) | Fault::PaidOtherAccount(cents) | Fault::Overpaid(cents) => (None, Some(cents)),
             _ => (None, None),
         };
-        Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid }
+        Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }
     }
 }
 

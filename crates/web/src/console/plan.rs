@@ -27,8 +27,8 @@ pub(super) struct Plan {
     pub is_new_programme: bool,
     pub due: Vec<NamedOrder>,
     pub paid: Vec<Amount>,
-    /// By line.
-    pub faults: Vec<(u64, Fault)>,
+    /// By line. A row that is held back may have several.
+    pub faults: Vec<(u64, Vec<Fault>)>,
     /// Every row, for the books.
     pub rows: Vec<RoundRow>,
     pub warnings: Warnings,
@@ -56,7 +56,7 @@ impl Plan {
             due: Vec::new(),
             paid: Vec::new(),
             rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
-            faults,
+            faults: faults.into_iter().map(|(line, fault)| (line, vec![fault])).collect(),
             warnings,
             layout,
             unnamed_payments,
@@ -100,7 +100,7 @@ impl Plan {
         let mut unconfirmed = Judge::new(console, programme.clone(), ("", terms.even_if_doubtful), grants).await?;
         let mut accounts = Vec::new();
         while let Some(slice) = unconfirmed.next_slice(console, |_, outcome| outcome).await? {
-            let held = slice.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Fault(Fault::Overpaid(_))));
+            let held = slice.iter().filter(|(_, outcome)| matches!(outcome.faults(), [Fault::Overpaid(_), ..]));
             accounts.extend(held.map(|(grant, _)| grant.to));
         }
         Ok(overpayments.of(accounts))
@@ -117,9 +117,9 @@ impl Plan {
                 match outcome {
                     Outcome::Paid(_) => self.paid.push(grant.amount),
                     Outcome::Due(order) => due.push((grant.line, order)),
-                    Outcome::Fault(fault) => self.faults.push((grant.line, fault)),
+                    _ => self.faults.push((grant.line, outcome.faults().to_vec())),
                 }
-                self.rows.push(RoundRow::judged(grant, outcome));
+                self.rows.push(RoundRow::judged(grant, &outcome));
             }
         }
         // Grants with the same name go together, since a bundle then codes that name once.
@@ -161,7 +161,9 @@ impl Judge {
             (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
         });
         let (payees, grants): (BTreeMap<_, _>, _) = by_account.await?;
-        let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
+        let closings = console.handle.with(|device| Vec::from_iter(device.unconfirmed_closings())).await?;
+        // An order with the agency as heir may be a recall, which a grant is meant to end.
+        let being_replaced = closings.iter().filter(|(_, heir)| *heir != console.agency).map(|it| it.0).collect();
         let round = Round {
             programme,
             confirmed,
@@ -172,7 +174,8 @@ impl Judge {
             overpaid: console.overpayments().await?.cents_by_account(),
             has_lost_records: false,
             unnamed_from,
-            closings,
+            closings: closings.into_iter().collect(),
+            being_replaced,
             minute: minute(),
         };
         Ok(Self { round: Arc::new(round), grants })

@@ -71,8 +71,7 @@ pub(super) async fn report(
     while let Some(slice) = judge
         .next_slice(&console, |lattice, outcome| match outcome {
             Outcome::Paid(payment) => Ok(PaidGrant::of(lattice, &payment)),
-            Outcome::Due(_) => Err(None),
-            Outcome::Fault(fault) => Err(Some(fault)),
+            unpaid => Err(unpaid.faults().first().copied()),
         })
         .await?
     {

@@ -1,0 +1,10 @@
+# A round paid a stolen phone whose closing waited
+**Found by** an independent test of the operator's tools. The day's quota of closings was used up, and a round paid a phone that the agency had ordered closed. The thief spent the grant, and the owner's new phone was then held back as already paid.
+
+**Cause.** A waiting order held a row back only if its heir was in the same file.
+
+**Fix.** A row is held back as `closing-waits` while the account that would get its money is ordered closed to another phone. Once that is closed, the same file pays, and the ledger forwards the grant.
+
+**Test.** `round_pays_a_stolen_phone_whose_closing_waits`.
+
+**Cost, and what remains.** The household waits for the closing, unless a person confirms the row or pays the new phone. An order with the agency as heir holds nothing back, since it may be a recall, which a grant is meant to end.
