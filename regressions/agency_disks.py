@@ -1,9 +1,14 @@
 #!/usr/bin/env python3
 """The agency's console on an old or damaged disk."""
 
+import contextlib
 import shutil
 import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from types import SimpleNamespace
+from typing import cast
 
 import guards
 from agency_cases import close, pay_register
@@ -14,6 +19,7 @@ from rigs.cases import CASES, case, main
 from rigs.console import call, done, funded_phones
 from rigs.programme import Programme
 from rigs.waiting import need, poll
+from rigs.world import GRANT, Phone, has, running, settled
 from shared_phones import read_list
 
 CASES.clear()  # those of the files above
@@ -40,13 +46,14 @@ def snapshot(office: Programme) -> None:
     known_at_agency(office)
 
 
-def go_back(office: Programme, has_uplink: bool) -> None:
-    """Only the data folder goes back. The guard is kept."""
+def go_back(office: Programme, has_uplink: bool, keeps_guard: bool = True) -> None:
+    """The data folder goes back to the snapshot."""
     office.kill("agency")
     shutil.rmtree(office.dir / "agency")
     shutil.move(office.dir / "copy", office.dir / "agency")
-    guards._as_stopped.pop(office.dir / "agency")
-    guards.note_stop(office.dir / "agency")
+    if keeps_guard:
+        guards._as_stopped.pop(office.dir / "agency")
+        guards.note_stop(office.dir / "agency")
     if not has_uplink:
         office.stop("ledger")
     office.start("agency", uplink=True)
@@ -125,6 +132,182 @@ def old_disk_answers_before_catching_up(binary: Path, trigger: bool) -> tuple[bo
         if trigger:
             return (cash.status, balances.status) == (503, 503), f"it answers {cash} and {balances}"
         return cash.json()["next"]["cents"] == 0, f"it answers {cash}"
+
+
+@case
+def old_disk_shows_its_own_totals_and_lists(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency's disk goes back to before a mint and a closing. With the trigger its uplink is down at first."""
+    paths = ("closings", "households", "export/grants.csv?each=1", "debtors")
+    with Programme(binary) as office:
+        for name in ("old", "stolen", "new"):
+            register(office, name)
+        read_list(office, "new")
+        known_at_agency(office, "old", "stolen", "new")
+        snapshot(office)
+        done(office, "POST mints", {"name": "second appeal", "amount": 700})
+        close(office, "old", "new")
+        known_at_agency(office)
+        go_back(office, has_uplink=not trigger)
+        if trigger:
+            money = done(office, "GET console").json()["money"]
+            answers = [call(office, f"GET {path}").status for path in paths]
+            if money or set(answers) != {503}:
+                return False, f"the totals are {money}, and the lists get {answers}"
+            order = {"account": office.address("stolen"), "heir": office.address("new")}
+            assert done(office, "POST closings", order).json()["state"] == "no-uplink"
+            office.start("ledger")
+        for path in paths:
+            done(office, f"GET {path}")
+        money = need(lambda: done(office, "GET console").json()["money"], "totals")
+        return money["issued"] == 10**9 + 700, f"the totals are {money}"
+
+
+def owe_compensation(office: Programme) -> None:
+    """A phone has been closed to the agency, and has paid a stall 20.00 since."""
+    for name in ("old", "stall", "other", "spare"):
+        register(office, name)
+    funded_phones(office, "old", "stall")
+    office.stop("old", "stall")
+    close(office, "old", "agency")
+    office.start("stall", "--light")
+    office.start("old", "--light", near="stall")
+    office.pay("old", "stall", 2000)
+    office.stop("old", "stall")
+    office.start("stall", "--light", near="kiosk")
+    need(lambda: done(office, "POST compensation/check", {}).json()["payable"] == 2000, "debt")
+    need(lambda: office.balance("agency") == 10**9 - 5000, "inheritance")
+    known_at_agency(office, "other", "spare")
+
+
+def empty_the_reserve(office: Programme) -> None:
+    office.grant(["other"], 10**9 - 5000, "Winter")
+    known_at_agency(office)
+
+
+def await_hand_in(office: Programme) -> None:
+    need(lambda: office.balance("agency") == 3000, "hand-in")
+    known_at_agency(office)
+    need(lambda: office.get("agency", "status").get("may_sign"), "agency that may sign")
+
+
+def compensate_while_books_are_busy(office: Programme, meanwhile: Callable[[], object]) -> tuple[bool, str]:
+    """Another writer has the books, so a call that must record a closing waits. The stall's 30.00 must stay."""
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.closing(sqlite3.connect(office.dir / "agency/office.sqlite", timeout=120)) as books:
+            books.execute("BEGIN IMMEDIATE")
+            paying = pool.submit(call, office, "POST compensation", {})
+            wait([paying], timeout=3)  # a call that begins later is refused too
+            meanwhile()
+            await_hand_in(office)
+        first = paying.result()
+    again = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status in (200, 422))
+    return (first.status != 200 and again.status == 422), f"compensation gets {first}, and then {again}"
+
+
+@case
+def old_disk_compensates_from_a_stalls_cash(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """All the reserve is owed to a stall. The agency's disk goes back to before that, and with the trigger it catches
+    up during a call that pays compensation."""
+    with Programme(binary) as office:
+        owe_compensation(office)
+        close(office, "spare", "other")
+        snapshot(office)
+        empty_the_reserve(office)
+        office.pay("stall", "agency", 3000)
+        await_hand_in(office)
+        go_back(office, has_uplink=not trigger, keeps_guard=False)
+        if not trigger:
+            await_hand_in(office)
+        return compensate_while_books_are_busy(office, lambda: office.start("ledger") if trigger else None)
+
+
+@case
+def compensation_spends_cash_that_is_handed_in_meanwhile(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The reserve is empty. A stall hands in 30.00, with the trigger during a call that pays compensation."""
+    with Programme(binary) as office:
+        owe_compensation(office)
+        empty_the_reserve(office)
+        close(office, "spare", "other")
+        if not trigger:
+            office.pay("stall", "agency", 3000)
+            await_hand_in(office)
+        return compensate_while_books_are_busy(office, lambda: trigger and office.pay("stall", "agency", 3000))
+
+
+@case
+def registers_file_is_made_from_rotten_books(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger one bit of a household's members flips, so that two are six."""
+    with Programme(binary) as office:
+        register(office, "a", members=2, place="Ford")
+        read_list(office, "a")
+        flip(office, "households", b"Ford\x02", 4 * trigger)
+        file = poll(lambda: call(office, "GET export/grants.csv?per_member=1000"), lambda it: it.status != 503)
+        seen = file.code() or [row["amount"] for row in file.rows()]
+        return seen == ("books-damaged" if trigger else ["20.00"]), f"the file is {seen}"
+
+
+def export_period(office: Programme) -> int:
+    done(office, "POST periods")
+    last: int = need(lambda: done(office, "GET periods").json()["periods"], "period")[0]["last"]
+    need(lambda: done(office, "GET periods").json()["job"]["state"] == "exported", "end of the export")
+    return last
+
+
+@case
+def rotten_period_is_served(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger one bit of a period's payments flips. The operator does as the refusal says."""
+    with Programme(binary) as office:
+        register(office, "a")
+        known_at_agency(office, "a")
+        office.grant(["a"])
+        known_at_agency(office)
+        last = export_period(office)
+        if trigger:
+            path = office.dir / f"agency/periods/{last}/payments.csv"
+            path.write_bytes(path.read_bytes().replace(b",50.00,", b",70.00,"))
+            answers = [call(office, f"GET periods/{last}/{name}").status for name in ("payments.csv", "export.tar")]
+            if answers != [507, 507]:
+                return False, f"its files get {answers}"
+            shutil.move(path.parent, office.dir / "rotten")
+            last = export_period(office)
+        amounts = [row["amount"] for row in done(office, f"GET periods/{last}/payments.csv").rows()]
+        return "50.00" in amounts, f"it has {amounts}"
+
+
+@case
+def grant_signed_again_spends_a_stalls_cash(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency has 50.00, and grants it while it is cut off. It is restored, and grants that 50.00 to another. A
+    stall hands in 50.00. With the trigger the lost branch then comes back. The stall's cash must stay."""
+    with running(binary, "A-fx fx-G y-G s-G") as mesh:
+        agency, home, stall, other = mesh["A fx s y"]
+        (mesh.folder / "agency").symlink_to(agency.data)
+        office = cast(Programme, SimpleNamespace(dir=mesh.folder))
+
+        def grant(payee: Phone, programme: str) -> None:
+            (mesh.folder / "grants.csv").write_text(f"address,cents\n{payee.address},5000\n")
+            words = ["grants", "grants.csv", "--programme", programme, "--data", agency.data, "--pay"]
+            need(lambda: not mesh.run(*words).returncode, "grant")
+            has(payee, GRANT + 5000)
+
+        done(office, "POST mints", {"name": "appeal", "amount": 5000})
+        settled(agency)
+        agency.back_up()
+        agency.ready()
+        mesh.cut("A-L fx-G")
+        grant(home, "May food")
+        agency.kill()
+        mesh.cut("A-fx")
+        mesh.heal("A-L")
+        agency.restart("old")
+        agency.ready()
+        grant(other, "Shelter")
+        settled(other)
+        stall.pay(agency, 5000)
+        need(lambda: done(office, "GET cash-outs").json()["owed"], "debt to the stall")
+        if trigger:
+            mesh.heal()
+        money = poll(lambda: done(office, "GET console").json()["money"], lambda it: it and it["reserve"] < 5000, 30)
+        return money["reserve"] >= money["owed"] == 5000, f"the totals are {money}"
 
 
 if __name__ == "__main__":

@@ -110,6 +110,14 @@ impl<D: Disk> Device<D> {
         self.account.as_ref().is_some_and(|it| it.earlier_finality.awaits_any_root()) && self.lacks_earlier_finality()
     }
 
+    /// Whether it is a full node, and its guard names a checkpoint that it lacks. That proves an old disk without any peer.
+    pub fn lacks_guarded_checkpoint(&self) -> bool {
+        let (Some(full), Some(account)) = (self.full(), &self.account) else { return false };
+        // No checkpoint counts after an equivocation.
+        full.lattice.equivocation().is_none()
+            && full.lattice.last_checkpoint().0 < account.earlier_finality.guarded_root
+    }
+
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
         if self.is_behind_other_role() && (self.was_final_in_other_role(send) || !self.is_new_payment(send)) {

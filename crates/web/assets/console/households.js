@@ -6,7 +6,7 @@ import { note } from "../common/icons.js";
 import { count, explain, t, when } from "../common/text.js";
 import { close } from "./closings.js";
 import { detailList, householdLink } from "./details.js";
-import { attempt, card, field, table, tile } from "./parts.js";
+import { attempt, card, field, listed, table, tile } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{household: Household, twin: ?Household, replacement: ?{account: string, heir: string}}} Doubtful */
@@ -22,8 +22,8 @@ export function households(_parts, watch) {
   const search = h("input", { type: "search", dir: "auto", autocomplete: "off", maxlength: 200 });
   const draw = async () => {
     const asked = search.value;
-    const answer = await call(`households?${new URLSearchParams({ find: asked })}`);
-    if (asked !== search.value) return;
+    const answer = /** @type {?{tally: Record<string, number>, found: Household[], doubtful: Doubtful[]}} */ (await listed(`households?${new URLSearchParams({ find: asked })}`));
+    if (!answer || asked !== search.value) return;
     const { households, people, stalls, doubtful } = answer.tally;
     show(tally, tile("settled", "tally-households", count(households)), tile("unclaimed", "tally-people", count(people)), tile("reserve", "tally-stalls", count(stalls)), tile("faults", "tally-doubtful", count(doubtful)));
     show(found, results(answer.found, asked));

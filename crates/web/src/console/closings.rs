@@ -14,7 +14,7 @@ use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Console, has_history, refuse};
+use super::{Console, has_ever_caught_up, has_history, refuse};
 
 const MOST_LISTED: usize = 100;
 /// A call waits so many times so long for the ledger to carry its order out.
@@ -67,7 +67,7 @@ pub(super) async fn close(
     console.require_agency()?;
     let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
     let ordered = console.handle.with(move |device| {
-        has_history(device)?;
+        has_ever_caught_up(device)?;
         device.order_closing(account, heir, terms(None)).map_err(problem)
     });
     ordered.await??;
@@ -94,7 +94,7 @@ pub(super) async fn one(
     let account = account.parse()?;
     let closing = console.handle.with(move |device| match Closing::of(device, account) {
         None => super::is_up_to_date(device).map(|()| None),
-        closing => has_history(device).map(|()| closing),
+        closing => has_ever_caught_up(device).map(|()| closing),
     });
     closing.await??.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "that account is not closed"))
 }

@@ -162,15 +162,17 @@ pub(super) async fn pay(
     console.require_agency()?;
     let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
     let _paying = console.paying.lock().await;
-    let owed = console.owed_to_stalls().await?;
     let mut mandate = None;
     loop {
+        // An old disk does not know what stalls are owed, so the wallet must be ready before that is read.
+        console.handle.with(|device| super::programmes::record(device).map(drop)).await??;
+        let reserve = console.reserve().await?;
         // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
         let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
         let turn = console.handle.with(move |device| {
             may_export(device)?;
             let lattice = device.agency_record()?.lattice;
-            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice).saturating_sub(owed));
+            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, reserve.min(sure_reserve(lattice)));
             if payments == 0 {
                 super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
                 mandate = headers.contains_key(super::shown::HEADER).then(|| Mandate::of(&plan));

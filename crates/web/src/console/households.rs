@@ -94,12 +94,13 @@ pub(super) struct Scale {
 #[utoipa::path(get, path = "/v1/households", operation_id = "households", params(Search), responses(
     (status = 200, description = "As of now", body = Households),
     (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
 ))]
 pub(super) async fn list(
     State(console): State<Arc<Console>>,
     Query(search): Query<Search>,
 ) -> Result<Json<Households>, Problem> {
-    console.record_closings().await?;
+    console.require_current_register().await?;
     let households = console.office.books(move |books, _| {
         Ok(Households { tally: books.tally()?, found: books.find(&search.find)?, doubtful: books.doubtful()? })
     });
@@ -232,16 +233,25 @@ pub(super) async fn decide(
 #[utoipa::path(get, path = "/v1/export/grants.csv", operation_id = "grants_file", params(Scale), responses(
     (status = 200, description = "For `POST /v1/grants`", body = String, content_type = "text/csv"),
     (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
 ))]
 pub(super) async fn grants_file(
     State(console): State<Arc<Console>>,
     Query(Scale { each, per_member, place }): Query<Scale>,
 ) -> Result<impl IntoResponse, Problem> {
-    console.record_closings().await?;
+    console.require_current_register().await?;
+    console.office.books(|books, _| books.check_register()).await?;
     Ok((CSV, console.office.books(move |books, _| books.grants_file(&GrantScale { each, per_member, place })).await?))
 }
 
 impl Console {
+    /// An old disk lacks closings, and would list a replaced phone as a household.
+    async fn require_current_register(&self) -> Result<(), Problem> {
+        self.require_agency()?;
+        self.handle.with(|device| super::has_guarded_checkpoint(device)).await??;
+        self.record_closings().await
+    }
+
     /// Brings the register up to date with the closings on the chain, and with who enrolled whom.
     pub(super) async fn record_closings(&self) -> Result<(), Problem> {
         self.require_agency()?;

@@ -277,6 +277,21 @@ fn absent_notaries(device: &Device<Folder>) -> Vec<String> {
 
 /// A node that knows only part of history must not report that the rest never happened.
 fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
+    has_ever_caught_up(device)?;
+    has_guarded_checkpoint(device)
+}
+
+/// An old disk must not take back what the node has shown.
+fn has_guarded_checkpoint(device: &Device<Folder>) -> Result<(), Problem> {
+    if device.lacks_guarded_checkpoint() {
+        let why = "this node's disk is an old one, and has not caught up yet";
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
+    }
+    Ok(())
+}
+
+/// That is enough to order a closing, which must not wait for a peer.
+fn has_ever_caught_up(device: &Device<Folder>) -> Result<(), Problem> {
     if !device.lattice().store().is_caught_up() || device.has_gone_back_in_time() {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready"));
     }

@@ -57,6 +57,9 @@ struct Period {
     handover: Option<u64>,
     /// When it was exported, in seconds since 1970.
     time: u64,
+    /// The BLAKE3 hash of its `payments.csv`, unless an earlier version exported it.
+    #[serde(default)]
+    payments_hash: Option<String>,
     postings: usize,
     /// At its end.
     money: Totals,
@@ -200,8 +203,23 @@ async fn offered(console: &Console, last: u64) -> Result<PathBuf, Problem> {
             let why = "this node has not caught up with that period yet";
             Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"))
         }
-        _ => console.shelf.with_files(last),
+        found => {
+            let (dir, written) = (console.shelf.with_files(last)?, found.and_then(|it| it.1.payments_hash.clone()));
+            let Some(written) = written else { return Ok(dir) };
+            if on_disk(console, move |shelf| Ok(hash_of_payments(&shelf.dir(last))?)).await? != written {
+                let why = format!(
+                    "{PAYMENTS} is damaged: move periods/{last} and the later ones out of the data folder, and export again"
+                );
+                return Err(Problem::new(StatusCode::INSUFFICIENT_STORAGE, why));
+            }
+            Ok(dir)
+        }
     }
+}
+
+/// The audit checks a period's evidence, but people read this file as it is.
+fn hash_of_payments(dir: &FilePath) -> io::Result<String> {
+    Ok(blake3::Hasher::new().update_reader(File::open(dir.join(PAYMENTS))?)?.finalize().to_string())
 }
 
 async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
@@ -272,7 +290,9 @@ impl Shelf {
     fn keep(&self, draft: &FilePath, summary: RangeSummary, handover: Option<u64>) -> Result<(), Failure> {
         let RangeSummary { first, last: (last, hash), postings, money, .. } = summary;
         let (hash, money) = (hash.to_string(), money.into());
-        let period = Period { first, last, hash, handover, time: now(), postings, money, has_files: true };
+        let payments_hash = Some(hash_of_payments(draft)?);
+        let period =
+            Period { first, last, hash, handover, time: now(), payments_hash, postings, money, has_files: true };
         let mut file = files::create(draft, SUMMARY)?;
         file.write_all(&serde_json::to_vec(&period).map_err(io::Error::from)?)?;
         file.sync_all()?;
