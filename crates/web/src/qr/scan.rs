@@ -81,8 +81,57 @@ pub fn filter(width: usize) -> io::Result<()> {
     })?;
     let mut pixels = Vec::new();
     io::stdin().take(MOST_PIXELS as u64).read_to_end(&mut pixels)?;
-    let Some(height) = pixels.len().checked_div(width).filter(|height| *height > 0) else { return Ok(()) };
-    let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, height, |x, y| pixels[y * width + x]);
-    let text = picture.detect_grids().into_iter().find_map(|grid| Some(grid.decode().ok()?.1));
-    io::stdout().write_all(text.unwrap_or_default().as_bytes())
+    io::stdout().write_all(find(pixels, width).unwrap_or_default().as_bytes())
+}
+
+/// A mark beside a code, such as the payee's face, can look like one of its three corners. If the decoder meets that
+/// mark first, it builds a grid on it which uses up the true corners. So a grid that says nothing is tried upside down.
+fn find(mut pixels: Vec<u8>, width: usize) -> Option<String> {
+    let height = pixels.len().checked_div(width).filter(|height| *height > 0)?;
+    pixels.truncate(width * height);
+    for _side_up in 0..2 {
+        let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, height, |x, y| pixels[y * width + x]);
+        let grids = picture.detect_grids();
+        let text = grids.iter().find_map(|grid| Some(grid.decode().ok()?.1));
+        if text.is_some() || grids.is_empty() {
+            return text;
+        }
+        pixels.reverse();
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use qrcode::{Color, EcLevel, QrCode};
+
+    use super::*;
+
+    const SIDE: usize = 600;
+    const MODULE: usize = 5;
+    /// Its dark centre is an island in a light ring, as in a code's corner.
+    const FACE: [&str; 7] = ["#######", "#.....#", "#.###.#", "#.###.#", "#.###.#", "#.....#", "#######"];
+
+    fn paint(pixels: &mut [u8], column: usize, row: usize) {
+        (0..MODULE).for_each(|y| pixels[(row * MODULE + y) * SIDE + column * MODULE..][..MODULE].fill(0));
+    }
+
+    #[test]
+    fn a_code_is_read_beside_a_face_that_looks_like_its_corner() {
+        let text = "kestrel:request ".repeat(24);
+        let code = QrCode::with_error_correction_level(&text, EcLevel::L).expect("it fits");
+        for (left, top) in [(11, 11), (14, 13), (18, 13), (20, 14), (25, 14)] {
+            let mut pixels = vec![u8::MAX; SIDE * SIDE];
+            for (at, _) in code.to_colors().iter().enumerate().filter(|(_, colour)| **colour == Color::Dark) {
+                paint(&mut pixels, 25 + at % code.width(), 25 + at / code.width());
+            }
+            for (row, line) in FACE.iter().enumerate() {
+                line.match_indices('#').for_each(|(column, _)| paint(&mut pixels, left + column, top + row));
+            }
+            for quarter_turns in 0..4 {
+                assert_eq!(find(pixels.clone(), SIDE).as_ref(), Some(&text), "{left} {top} {quarter_turns}");
+                pixels = (0..SIDE * SIDE).map(|at| pixels[(SIDE - 1 - at % SIDE) * SIDE + at / SIDE]).collect();
+            }
+        }
+    }
 }
