@@ -23,16 +23,38 @@ async function apart(t, accounts) {
   return [rig, ...phones];
 }
 
-/** Points the camera at a page, until each frame that is to be seen there has been filmed. */
-async function film(rig, page, frames = 1) {
-  const pictures = new Map();
-  const shown = () => page.locator(".qr path").getAttribute("d");
-  await until(async () => {
-    const [before, picture, after] = [await shown(), await page.screenshot(), await shown()];
-    if (before === after) pictures.set(before, picture);
-    return pictures.size === frames;
+/**
+ * Points the camera at a page, until each frame that is to be seen there has been filmed.
+ * A screenshot can take longer than a frame is shown, so a copy of each frame is held over the code meanwhile.
+ */
+async function film(rig, page, count = 1) {
+  const frames = await page.evaluateHandle(() => new Map());
+  const seenAll = ([frames, count]) => {
+    const code = document.querySelector(".qr");
+    return code && frames.set(code.innerHTML, code.cloneNode(true)).size === count;
+  };
+  await page.waitForFunction(seenAll, [frames, count]);
+  const pictures = [];
+  for (let at = 0; at < count; at++) {
+    const held = await frames.evaluateHandle((frames, at) => {
+      const [frame, { x, y, width, height }] = [[...frames.values()][at], document.querySelector(".qr").getBoundingClientRect()];
+      Object.assign(frame.style, { position: "fixed", margin: 0, left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px` });
+      return document.body.appendChild(frame);
+    }, at);
+    pictures.push(await stillPicture(page));
+    await held.evaluate((frame) => frame.remove());
+  }
+  await rig.writeFilm(rig.film, pictures);
+}
+
+/** A screenshot of a page that has finished drawing. */
+async function stillPicture(page) {
+  let last = await page.screenshot();
+  return until(async () => {
+    const before = last;
+    last = await page.screenshot();
+    return last.equals(before) && last;
   });
-  await rig.writeFilm(rig.film, [...pictures.values()]);
 }
 
 /** Films the answer that a page shows to a code. */
@@ -126,19 +148,34 @@ test("a damaged, foreign or oversized code gets its own message", async (t) => {
   }
 });
 
-test("a camera that is busy at first is tried again", async (t) => {
+test("a camera that is busy, missing, taken away or blank at first is tried again", async (t) => {
   const [rig, resident, stall] = await apart(t, [1, 2]);
   const [purse, till] = await Promise.all([rig.open(resident.link), rig.open(stall.link)]);
   await tap(till, "Get paid");
   await ask(till, "12.50");
   await film(rig, till);
   await purse.evaluate(() => {
+    const refusal = (name) => () => Promise.reject(new DOMException("no camera", name));
+    const blank = async () => new MediaStream([new window.MediaStreamTrackGenerator({ kind: "video" })]);
+    const takenAway = async () => {
+      const canvas = document.createElement("canvas");
+      const camera = canvas.captureStream();
+      const filming = setInterval(() => {
+        canvas.getContext("2d").fillRect(0, 0, 1, 1);
+        if (!document.querySelector("video").videoWidth) return;
+        camera.getTracks()[0].stop();
+        clearInterval(filming);
+      }, 50);
+      return camera;
+    };
+    window.faults = [refusal("NotReadableError"), refusal("NotFoundError"), takenAway, blank];
     navigator.mediaDevices.getUserMedia = () => {
-      delete navigator.mediaDevices.getUserMedia;
-      return Promise.reject(new DOMException("busy", "NotReadableError"));
+      if (window.faults.length === 1) delete navigator.mediaDevices.getUserMedia;
+      return window.faults.shift()();
     };
   });
   await tap(purse, /^Pay$/);
   await tap(purse, "Scan a code");
   await sees(purse, "button.sign:enabled", "12.50");
+  assert.equal(await purse.evaluate(() => window.faults.length), 0);
 });

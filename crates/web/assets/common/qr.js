@@ -14,6 +14,7 @@ import { explain, t } from "./text.js";
 const MARGIN = 4;
 const SHOW_EACH_MS = 250;
 const CAMERA_RETRY_MS = 1000;
+const FIRST_PICTURE_WITHIN_MS = 10_000;
 // A picture is taken more often than an animated code changes, so that few of its frames are missed.
 const PICTURE_EVERY_MS = 80;
 // Shrinking a picture of a screen blurs its pixels into the code's modules, so a smaller size may read where a larger fails.
@@ -80,7 +81,7 @@ export function scanner({ left, take, complain }) {
 }
 
 /**
- * A camera that is busy, or has failed to start, is tried again until the screen is `left`.
+ * A camera that is busy, is missing or has failed to start is tried again until the screen is `left`.
  * @param {AbortSignal} left
  * @returns {Promise<?MediaStream>}
  */
@@ -89,7 +90,7 @@ async function openCamera(left) {
     try {
       return await navigator.mediaDevices.getUserMedia({ video: { facingMode: "environment", width: { ideal: 1280 } } });
     } catch (error) {
-      if (!(error instanceof DOMException && ["NotReadableError", "AbortError"].includes(error.name))) break;
+      if (!(error instanceof DOMException && ["NotReadableError", "NotFoundError", "AbortError"].includes(error.name))) break;
       await sleep(CAMERA_RETRY_MS);
     }
   }
@@ -97,22 +98,24 @@ async function openCamera(left) {
 }
 
 /**
+ * A camera that another app has taken, or that gives no picture, is opened again.
  * @param {HTMLVideoElement} video
  * @param {AbortSignal} left
  * @param {(text: string) => unknown} offer
  */
 async function film(video, left, offer) {
-  const camera = await openCamera(left);
-  if (!camera) return;
-  Object.assign(video, { srcObject: camera, muted: true, hidden: false });
-  await video.play().catch(() => {});
-  for (let turn = 0; !left.aborted; turn++) {
-    const [rested, side] = [sleep(PICTURE_EVERY_MS), FILM_SIDES[turn % FILM_SIDES.length]];
-    const text = video.videoWidth > 0 && (await read(video, video.videoWidth, video.videoHeight, side));
-    if (text) await offer(text);
-    await rested;
+  for (let camera; (camera = await openCamera(left)); await sleep(CAMERA_RETRY_MS)) {
+    Object.assign(video, { srcObject: camera, muted: true, hidden: false });
+    video.play().catch(() => {});
+    const blankUntil = performance.now() + FIRST_PICTURE_WITHIN_MS;
+    for (let turn = 0; !left.aborted && camera.active && (video.videoWidth > 0 || performance.now() < blankUntil); turn++) {
+      const [rested, side] = [sleep(PICTURE_EVERY_MS), FILM_SIDES[turn % FILM_SIDES.length]];
+      const text = video.videoWidth > 0 && (await read(video, video.videoWidth, video.videoHeight, side));
+      if (text) await offer(text);
+      await rested;
+    }
+    for (const track of camera.getTracks()) track.stop();
   }
-  for (const track of camera.getTracks()) track.stop();
 }
 
 /**
