@@ -391,8 +391,21 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A light wallet did not repay a lost send that its nearest node lacked](lost-branch-behind-a-shortcut.md) |
 | | [A second reading of the tests that changed after 3118440a](review-of-changed-tests-14.md) |
 | | [A sweep of 113,000 fresh seeds, and four planted bugs](seeds-and-planted-bugs-14.md) |
-| | [The ledger stops if it fails just after a change of notaries](fault-after-a-change-of-notaries.md) |
+| | [The ledger stopped if it failed just after a change of notaries](fault-after-a-change-of-notaries.md) |
 | | [The promises and overload, late in the round](promise-check-14.md) |
+| | [Compensation spent what was owed to a stall](compensation-from-a-stalls-cash.md) |
+| | [Damaged data was given out as files](files-from-damaged-data.md) |
+| | [Open: a grant that is signed again spends what a stall is owed](grant-signed-again-from-a-stalls-cash.md) |
+| | [A round paid a stolen phone whose closing waited](grant-to-a-stolen-phone.md) |
+| | [Confirming a row overrode holds that nobody had seen](holds-that-were-not-shown.md) |
+| | [An old code got no warning, and a paid sale was called unpaid](old-code-and-pointed-out-payment.md) |
+| | [One bad bit in the books' backup stopped every later backup](rotten-backup-of-the-books.md) |
+| | [The totals counted a short retirement in full](short-retirement-in-the-totals.md) |
+| | [A tap went to whatever had moved under the finger](tap-on-a-moving-page.md) |
+| | [The till's page was blank for a sale with a repaid part](till-with-a-repaid-part.md) |
+| | [One run paid two closed accounts of one heir](two-closed-accounts-of-one-heir.md) |
+| | [One damaged page in an old round stopped the books after an upgrade](upgrade-of-damaged-books.md) |
+| | [The upgrade took a copy of a bank's file for the first file](upgrade-takes-a-copy.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |
