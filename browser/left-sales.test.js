@@ -59,6 +59,41 @@ for (const how of ["control: in the same tab", "in a second tab after a restart"
   });
 }
 
+for (const how of ["she has left the screen", "she is still reading it"]) {
+  test(`a payment that the history has accepted is not handed over again when its note comes (${how})`, async (t) => {
+    const { stall, resident, till } = await market(t, LIGHT);
+    const code = await ask(till, "12");
+    await tap(till, "Back");
+    await sees(till, ".history", "50.00");
+    let hasNote = false;
+    await till.route("**/v1/history/*", async (route) => {
+      const entry = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...entry, note: hasNote ? { ...entry.note, words: "Rice" } : null } });
+    });
+    const { id } = await resident.payCode(code);
+    await until(async () => {
+      const entry = await stall.call(`history/${id}`);
+      return entry.note && entry.stage === "final";
+    });
+    const row = till.locator(".history a", { hasText: "12.00" });
+    await row.tap();
+    await sees(till, ".banner h2", "Hand it over");
+    if (how.includes("reading")) {
+      hasNote = true;
+      await resident.pay(stall, 1); // Any change has the screen ask again.
+      await sees(till, ".words", "Rice");
+      assert.equal(await headline(till), "Hand it over");
+    }
+    await tap(till, "Done");
+    hasNote = true;
+    assert.doesNotMatch(await row.innerText(), /Unfinished sale/);
+    await row.tap();
+    await sees(till, ".banner h2", /Hand it over|Earlier sale/);
+    assert.equal(await headline(till), "Earlier sale");
+    await till.unrouteAll({ behavior: "wait" });
+  });
+}
+
 test("two visible tabs that get the answer at once hand a sale over once", async (t) => {
   const { stall, resident, till } = await market(t, LIGHT);
   const second = await till.context().newPage();

@@ -11,7 +11,7 @@ import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
 import { fetchSale } from "./till.js";
-import { unfinishedSaleOf, wasLeftRisky } from "./unfinished.js";
+import { noteAcceptedAlone, unfinishedSaleOf, wasLeftRisky } from "./unfinished.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
@@ -36,15 +36,23 @@ export function payment({ id = "", order, repeat }, screen) {
   // Another purchase from a till has a request of its own.
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
+  // A note that comes a moment late must not take away the answer that she is reading.
+  let hasAccepted = false;
   const refresh = follow(screen, live, () => fetchWithSale(id), ({ now, sale }) => {
-    if (sale && now.amount >= Number(sale.amount)) {
+    const isWhole = sale && now.amount >= Number(sale.amount);
+    if (isWhole && !hasAccepted) {
       location.replace(toSale(sale));
       return false;
     }
-    if (sale) show(live, partOf(sale, now));
+    if (sale && !isWhole) show(live, partOf(sale, now));
+    else if (sale) show(live, adviceBanner(now.advice, now), reasons(now));
     else if (now.repays) show(live, repayment(now));
     else show(live, now.direction === "in" ? received(now) : sent(now, repeat, mayRepeat));
     noteShown(now.id);
+    if (!sale && now.advice === "accept" && !document.hidden) {
+      hasAccepted = true;
+      noteAcceptedAlone(now.id);
+    }
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
     order = null;

@@ -9,7 +9,7 @@ import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, hasWaitedFor, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished } from "./unfinished.js";
+import { begin, finish, hasWaitedFor, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished, wasAcceptedAlone } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -51,14 +51,14 @@ function serve(key) {
 export const endSale = () => sessionStorage.removeItem("sale");
 
 /**
- * Whether another tab has finished a sale, or this one has moved on to another customer. So it has if it showed one of
+ * Whether another tab or the history has answered a sale, or this one has moved on to another customer. So it has if it showed one of
  * these payments before the sale began, which a node on an old disk cannot know.
  * @param {string} key
  * @param {Payment[]} payments
  */
 function isEarlier(key, payments) {
   const current = currentSale();
-  if (current?.key !== key) return true;
+  if (current?.key !== key || payments.every(({ id }) => wasAcceptedAlone(id))) return true;
   if (current.isShared && !unfinished(key) && !isLastAnswer(current.answer)) return true;
   return payments.some(({ id }) => current.shownBefore.includes(id));
 }

@@ -88,8 +88,24 @@ export const hasWaitedFor = (key, id) => recall("waited", []).includes(`${key} $
  * @param {string} key
  * @param {string} id
  */
-export function noteWaiting(key, id) {
-  if (!hasWaitedFor(key, id)) remember("waited", [...recall("waited", []), `${key} ${id}`].slice(-MOST_UNFINISHED));
+export const noteWaiting = (key, id) => addOnce("waited", `${key} ${id}`);
+
+/**
+ * Whether the history has said "Hand it over" for a payment, as it does while no note ties that to a sale.
+ * @param {string} id
+ */
+export const wasAcceptedAlone = (id) => recall("accepted", []).includes(id);
+
+/** @param {string} id */
+export const noteAcceptedAlone = (id) => addOnce("accepted", id);
+
+/**
+ * @param {string} list
+ * @param {string} item
+ */
+function addOnce(list, item) {
+  const items = recall(list, []);
+  if (!items.includes(item)) remember(list, [...items, item].slice(-MOST_UNFINISHED));
 }
 
 /**
