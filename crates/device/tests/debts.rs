@@ -1088,3 +1088,39 @@ fn an_amendment_of_the_write_off_on_an_old_disk_neither_undoes_an_earlier_one_no
         }
     }
 }
+
+/// An expected failure: a wallet repays any part of a debt at once, and nothing sets two debts off against each other.
+#[test]
+#[should_panic(expected = "the same cents go round")]
+fn two_debts_between_the_same_people_come_to_rest() {
+    // The stall has spent its own money, and passes on the payer's. She is left with five cents.
+    let blocks_in_an_idle_minute = |payee: usize| {
+        let mut mesh = Mesh::new("LGFFF");
+        buy_in_hamlet(&mut mesh, PRICE);
+        mesh.pay(STALL, SUPPLIER, BALANCE);
+        mesh.pay(STALL, payee, PRICE);
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        pay_for_good(&mut mesh, PAYER, GATEWAY, BALANCE - 5);
+        hamlet_comes_to_town(&mut mesh);
+        let before = mesh[LEDGER].lattice().len();
+        mesh.wait(60);
+        mesh[LEDGER].lattice().len() - before
+    };
+    assert_eq!(blocks_in_an_idle_minute(SUPPLIER), 0);
+    let blocks = blocks_in_an_idle_minute(PAYER);
+    assert!(blocks < 10, "the same cents go round, in {blocks} blocks a minute");
+}
+
+/// An expected failure: a send names no order, so the restored phone signs the very block that its lost disk did.
+#[test]
+#[should_panic(expected = "two orders are one block")]
+fn a_purchase_at_the_same_price_in_the_same_minute_is_paid_after_a_restore() {
+    let mut mesh = Mesh::new("LGFFF");
+    let (first, _) = buy_in_hamlet(&mut mesh, PRICE);
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    let second = Order { minute: first.minute, ..mesh.order(STALL, PRICE) };
+    let send = mesh.submit(PAYER, &second).unwrap();
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &send));
+    hamlet_comes_to_town(&mut mesh);
+    assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two orders are one block");
+}

@@ -67,3 +67,20 @@ fn a_send_counts_if_only_its_note_names_the_request() {
         assert_eq!(pay(&mut mesh, sale, 5), Err(Refusal::RequestPaid(send)));
     }
 }
+
+/// An expected failure: an old disk cannot tell a request whose reading it has lost from one with no amount.
+#[test]
+#[should_panic(expected = "only a part is paid")]
+fn a_request_that_only_a_lost_disk_has_read_can_be_paid_in_parts() {
+    let (mut mesh, sale) = village("LGFF");
+    let (old, asked) = (mesh.backup(PAYER), 10.try_into().unwrap());
+    mesh[PAYER].note_asked(sale, asked).unwrap();
+    mesh.start_from(PAYER, old);
+    meet(&mut mesh);
+    pay(&mut mesh, sale, 3).unwrap();
+    let second = pay(&mut mesh, sale, 4);
+
+    mesh[PAYER].note_asked(sale, asked).unwrap();
+    pay(&mut mesh, sale, 3).expect("she has read it again");
+    assert!(second.is_ok(), "only a part is paid: {second:?}");
+}
