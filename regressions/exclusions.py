@@ -211,6 +211,7 @@ def round_pays_a_duplicate_from_books_that_the_backup_calls_damaged(binary: Path
         known_at_agency(office, "first", "second")
         carry_list(office)
         office.ok("backup", "daily", "--data", "agency")
+        file = done(office, "GET export/grants.csv?each=5000").body
         office.stop("agency")
         path = office.dir / "agency/office.sqlite"
         books = bytearray(path.read_bytes())
@@ -219,7 +220,6 @@ def round_pays_a_duplicate_from_books_that_the_backup_calls_damaged(binary: Path
         path.write_bytes(books)
         office.start("agency", uplink=True)
         need(lambda: office.get("agency", "status")["may_sign"], "readiness")
-        file = done(office, "GET export/grants.csv?each=5000").body
         refusal = call(office, "POST grants?programme=June&skip_faults=true", file).code()
         if refusal == "books-damaged":
             office.ok("restore", "daily", "--data", "agency")
