@@ -7,17 +7,16 @@
 **Cause.** A node declines a peer's blocks while another's bundle brings most of them, and asks for the rest in the next session. `review_descriptions` took an idle link with no failures for a delivery.
 `review_lag` also ended the dispute when any large bundle was in.
 
-**Fix.** A declined backlog stays in dispute until a later request on that link has been answered, or other bundles have brought as many new blocks.
+**Fix.** While its link is up, a declined backlog stays in dispute until a later request on that link has been answered.
 Our first cure dealt only with a harmless form of the same failure: a dead second link to the peer kept a delivered backlog in dispute until that link was dropped.
-Our second did not count the blocks. An independent test of the fixes showed that it held up honest sales, if two peers had the same backlog and one left.
 
-**Tests.** `a_neighbours_bundle_of_about_the_same_size…`, `one_bundle_ends_the_dispute_of_two_equal_backlogs…` and `a_delivered_backlog_ends_its_dispute…`.
+**Tests.** `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog_ends_its_dispute…` in `device/tests/light/behind.rs`, and `other_blocks_pass_for_a_declined_backlog` in `regressions/two_backlogs.py`.
 
-**Cost.** If the declined backlog is the larger, disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md).
+**Cost.** Disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md), unless [an equal backlog has come](equal-backlogs.md).
 
-**What remains.** With the ledger in reach, or once that link has broken, any large bundle still ends the dispute. So does one that has as many blocks, but others. None of these has a test.
+## What remains
+Another peer's large bundle still ends the dispute if the backlog's link broke before that bundle was in, or if the ledger is in reach. The stall can then accept spent money, within her limit.
+`other_blocks_pass_for_a_backlog_whose_link_has_broken` and `a_neighbours_bundle_does_not_end_the_dispute…` show the first, and are expected to fail. The second has no test, and there a sale first waits for finality.
 
-## A cure that was undone
-Counting blocks (70b566a0) is reverted. It passed its directed test, but an independent test on real processes still saw the honest sale wait after 122 s.
-Six unrelated payments in the first neighbour's bundle also ended the dispute, and the stall accepted spent money.
-So the wait is open, and has no test. We kept the first fix, since its bug gave goods away and this one delays a sale.
+The cure would be to end a dispute only on proof that its backlog is held. But a node can prove that only of [an equal backlog](equal-backlogs.md#what-remains), and two neighbours in a trading village seldom have equal ones.
+So every download that one neighbour begins and another ends would stop the trade of all accounts in it for half an hour.

@@ -214,7 +214,9 @@ class Mesh:
 
 
 @contextlib.contextmanager
-def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = True, **more: Any) -> Iterator[Mesh]:
+def running(
+    binary: Path | str, links: str, off: str = "", has_notaries: bool = True, kind: type[Mesh] = Mesh, **more: Any
+) -> Iterator[Mesh]:
     """A mesh whose devices are ready, except those named in `off`. With KEEP=1 its folder is not deleted.
 
     Only an earlier release runs without notaries.
@@ -226,7 +228,7 @@ def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = 
             print("keeping", folder, file=sys.stderr)
         else:
             cleanup.callback(shutil.rmtree, folder)
-        mesh = Mesh(Path(binary).resolve(), folder, links, **more)
+        mesh = kind(Path(binary).resolve(), folder, links, **more)
         mesh.nodes["L"].has_notaries = has_notaries
         try:
             nodes = [node for name, node in mesh.nodes.items() if name not in off.split()]

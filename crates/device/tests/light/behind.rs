@@ -428,9 +428,10 @@ fn a_delivered_backlog_ends_its_dispute_though_an_earlier_link_is_still_unanswer
     mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
 }
 
-#[test]
-fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_a_backlog() {
-    const NEIGHBOUR: usize = 4;
+const NEIGHBOUR: usize = 4;
+
+/// The node meets two peers with one backlog, to which `diverge` adds. It has begun to fetch the neighbour's.
+fn meet_two_with_one_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T) -> (Mesh, T) {
     let mut mesh = Mesh::new("LFFlF");
     for node in [TOWN, NEIGHBOUR] {
         mesh.configure(node, Config { inline_bytes: 1024, ..Config::DEFAULT });
@@ -441,14 +442,30 @@ fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_
     [TOWN, NEIGHBOUR].into_iter().for_each(|node| mesh.cut_off(node));
     make_backlog(&mut mesh);
     mesh.publish_to(NEIGHBOUR);
-    let spent = mesh.town.pay(PAYER, STRANGER, BALANCE);
     mesh.publish_to(TOWN);
+    let added = diverge(&mut mesh);
     mesh.wait(1);
 
     mesh.limit_rate(NEIGHBOUR, NODE, 20_000);
     mesh.delay(TOWN, NODE, Duration::from_millis(100));
     mesh.chain(&[NEIGHBOUR, NODE, TOWN]);
+    (mesh, added)
+}
+
+fn spend_in_town(mesh: &mut Mesh) -> BlockId {
+    let spent = mesh.town.pay(PAYER, STRANGER, BALANCE);
+    mesh.publish_to(TOWN);
+    spent
+}
+
+fn await_neighbours_bundle(mesh: &mut Mesh) {
     mesh.within(60, |mesh| mesh[NODE].lattice().len() >= mesh[NEIGHBOUR].lattice().len());
+}
+
+#[test]
+fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_a_backlog() {
+    let (mut mesh, spent) = meet_two_with_one_backlog(spend_in_town);
+    await_neighbours_bundle(&mut mesh);
     assert!(mesh[NODE].lattice().find(&spent).is_none() && mesh[NODE].lattice().disputes().additions >= 2);
     mesh.delay(TOWN, NODE, Duration::from_secs(4));
     let send = mesh.pay(PAYER, NODE, 49);
@@ -457,6 +474,69 @@ fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_
         mesh[NODE].lattice().find(&spent).is_some()
     });
     mesh.within(120, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
+}
+
+#[test]
+fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_the_other_peer_leaves() {
+    for leaving in [&[TOWN][..], &[NEIGHBOUR], &[TOWN, NEIGHBOUR]] {
+        let (mut mesh, ()) = meet_two_with_one_backlog(|_| {});
+        await_neighbours_bundle(&mut mesh);
+        assert!(mesh[NODE].lattice().dispute_revision().is_some());
+        leaving.iter().for_each(|peer| mesh.cut_off(*peer));
+        mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
+    }
+}
+
+/// The two peers have equally many blocks, and only the town's has the payer's.
+#[test]
+fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
+    let (mut mesh, spent) = meet_two_with_one_backlog(|mesh| {
+        let spent = spend_in_town(mesh);
+        mesh.pay(NEIGHBOUR, STRANGER, 1);
+        spent
+    });
+    await_neighbours_bundle(&mut mesh);
+    mesh.cut_off(TOWN);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, NODE, &send));
+    assert!(mesh[NODE].lattice().find(&spent).is_none() && mesh[NODE].is_in_dispute(&send));
+}
+
+/// Nothing shows that the one backlog is a part of the other.
+#[test]
+#[should_panic(expected = "an honest payment waits")]
+fn a_larger_backlog_ends_the_dispute_of_one_whose_peer_has_left() {
+    let (mut mesh, ()) = meet_two_with_one_backlog(|mesh| {
+        mesh.town.send(NEIGHBOUR, STRANGER, 2);
+        mesh.publish_to(TOWN);
+        mesh.publish_to(NEIGHBOUR);
+        mesh.pay(NEIGHBOUR, STRANGER, 1);
+    });
+    await_neighbours_bundle(&mut mesh);
+    mesh.cut_off(TOWN);
+    let send = mesh.pay(NEIGHBOUR, NODE, 49);
+    mesh.wait(120);
+    assert!(is_accepted(&mut mesh, NODE, &send), "an honest payment waits");
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn a_neighbours_bundle_does_not_end_the_dispute_of_a_backlog_whose_link_has_broken() {
+    let (mut mesh, _) = meet_two_with_one_backlog(spend_in_town);
+    mesh.meddle(|_, _, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.within(20, |mesh| mesh[NODE].lattice().disputes().additions >= 2);
+    mesh.cut_off(TOWN);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(2, |mesh| mesh[NODE].is_in_dispute(&send));
+    mesh.stop_meddling();
+    mesh.cut(NEIGHBOUR, NODE);
+    mesh.join(NEIGHBOUR, NODE);
+    await_neighbours_bundle(&mut mesh);
+    mesh.wait(30);
+    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
 /// The backlog and the rates are both about a thousandth of real ones.
@@ -545,9 +625,11 @@ fn a_stand_in_does_not_accept_spent_money_once_the_link_to_the_backlog_has_broke
     assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
-#[test]
-fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
-    const STALL: usize = 4;
+const STALL: usize = 4;
+
+/// A kiosk tells a stall's stand-in that a payment is in dispute. The stall's own node can then catch up with the kiosk.
+/// An honest payer has just come from the town, and the other has spent all there.
+fn end_stand_in_during_dispute(is_honest: bool) -> (Mesh, BlockId) {
     let hold_up = |mesh: &mut Mesh, holds_up_stall: bool| {
         mesh.meddle(move |from, to, message| match message {
             Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == STALL && holds_up_stall => Vec::new(),
@@ -567,17 +649,34 @@ fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
     mesh.cut_off(LEDGER);
     mesh.wait(200);
     make_backlog(&mut mesh);
-    spend_all(&mut mesh);
+    if is_honest {
+        mesh.cut_off(PAYER);
+        mesh.join(PAYER, TOWN);
+        let earlier = mesh.pay(PAYER, TOWN, 1);
+        mesh.within(10, |mesh| mesh.is_applied(TOWN, &earlier));
+        mesh.cut_off(PAYER);
+    } else {
+        spend_all(&mut mesh);
+    }
     mesh.publish_to(TOWN);
     mesh.join(TOWN, NODE);
     mesh.within(20, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
     mesh.cut_off(TOWN);
+    if is_honest {
+        mesh.join(PAYER, NODE);
+    }
 
     let send = mesh.pay(PAYER, STALL, 49);
     mesh.within(10, |mesh| mesh[STALL].owners_wallet().unwrap().is_in_dispute(&send));
     hold_up(&mut mesh, false);
     mesh.cut(NODE, STALL);
     mesh.join(NODE, STALL);
+    (mesh, send)
+}
+
+#[test]
+fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
+    let (mut mesh, send) = end_stand_in_during_dispute(false);
     mesh.throughout(100, |mesh| !is_accepted(mesh, STALL, &send));
     assert!(!mesh[STALL].has_stand_in());
 }
@@ -621,6 +720,19 @@ fn so_is_it_if_the_role_changes_during_the_merge() {
     assert_eq!(mesh[LIGHT_STALL].lattice().len(), mesh[TOWN].lattice().len());
     assert!(mesh.is_applied(LIGHT_STALL, &send));
     assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Accept), "the merge is over");
+}
+
+#[test]
+#[should_panic(expected = "an honest payment stays risky")]
+fn the_backlog_ends_a_dispute_that_a_stand_in_has_passed_on() {
+    let (mut mesh, send) = end_stand_in_during_dispute(true);
+    mesh.within(100, |mesh| !mesh[STALL].has_stand_in());
+    mesh.stop_meddling();
+    mesh.join(TOWN, NODE);
+    mesh.within(200, |mesh| mesh[STALL].lattice().len() >= mesh[TOWN].lattice().len());
+    mesh.wait(120);
+    assert!(!mesh[NODE].is_in_dispute(&send));
+    assert!(is_accepted(&mut mesh, STALL, &send), "an honest payment stays risky");
 }
 
 #[test]
