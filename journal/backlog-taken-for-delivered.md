@@ -15,8 +15,9 @@ Our first cure dealt only with a harmless form of the same failure: a dead secon
 **Cost.** Disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md), unless [an equal backlog has come](equal-backlogs.md).
 
 ## What remains
-Another peer's large bundle still ends the dispute if the backlog's link broke before that bundle was in, or if the ledger is in reach. The stall can then accept spent money, within her limit.
-`other_blocks_pass_for_a_backlog_whose_link_has_broken` and `a_neighbours_bundle_does_not_end_the_dispute…` show the first, and are expected to fail. The second has no test, and there a sale first waits for finality.
+Another peer's large bundle still ends the dispute if the backlog's link broke before that bundle was in, and the node has by then [gained as many blocks](checkpoint-taken-for-a-backlog.md). The stall can then accept spent money, within her limit.
+`other_blocks_pass_for_a_backlog_whose_link_has_broken` and `nor_does_a_bundle_with_more_blocks_but_others` show that, and are expected to fail.
+Two variants were only read, and have no test. With the ledger in reach any large bundle or checkpoint ends the dispute, though a sale then first waits for finality. And a backlog that its own peer has delivered ends the dispute of any earlier one.
 
-The cure would be to end a dispute only on proof that its backlog is held. But a node can prove that only of [an equal backlog](equal-backlogs.md#what-remains), and two neighbours in a trading village seldom have equal ones.
-So every download that one neighbour begins and another ends would stop the trade of all accounts in it for half an hour.
+We tried to end a dispute only on proof that its backlog is held. That cures the directed test. But a node has such proof only of [an equal backlog](equal-backlogs.md#what-remains), and two neighbours in a trading village seldom have equal ones.
+So a download that one neighbour began and another ended stopped the trade of the accounts in it, and `honest_sales_go_on_once_a_neighbour_has_brought_more…` failed. We did not keep that.

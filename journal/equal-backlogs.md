@@ -24,4 +24,4 @@ Six unrelated payments in the first neighbour's bundle also made up the number, 
 - If the two neighbours differ by even one block or checkpoint, the sales still wait, for up to half an hour, and are then Risky. So they do if the stall restarts meanwhile.
   `a_larger_backlog_ends_the_dispute…` is expected to fail. To prove that one backlog is part of another, each peer would have to send the height of every account that it touches, which lengthens every merge.
 - A lying neighbour can copy the fingerprint of one that then leaves, and a cheat with thousands of blocks at each can make two fingerprints agree.
-  Neither gains more than [any large bundle gives after a broken link](backlog-taken-for-delivered.md#what-remains).
+  Neither gains more than [a large bundle gives after a broken link](backlog-taken-for-delivered.md#what-remains).

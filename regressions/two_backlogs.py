@@ -2,6 +2,7 @@
 """What a cut-off stall is advised while neighbours bring a large backlog, or leave with it."""
 
 import contextlib
+import functools
 import random
 import shutil
 import time
@@ -9,14 +10,31 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import rig
-from rigs.cases import case, main
+from rigs.cases import Case, case, main
 from rigs.waiting import need, poll
 from rigs.world import GRANT, Mesh, Phone, running, told
 
 # Large sums keep the bundle from fitting one message.
-PAYMENTS, LARGEST_SUM = 30_000, 10**12
-# Bytes a second. The backlog takes over a minute at the first rate, and about a second at the other.
-SLOW, FAST = 3000, 400_000
+PAYMENTS, LARGEST_SUM = 50_000, 10**12
+# Bytes a second. At the first rate the backlog takes 40 s. Below 8,000 a node would ask the other neighbour too.
+SLOW, FAST = 12_000, 600_000
+
+
+class TooSlowError(Exception):
+    """The machine was so slow that the steps did not come in the intended order. Nothing has been judged yet."""
+
+
+def in_order(attempt: Case) -> Case:
+    """Sets a case up again if that happens."""
+
+    @functools.wraps(attempt)
+    def repeat(binary: Path, trigger: bool) -> tuple[object, str]:
+        for _ in range(3):
+            with contextlib.suppress(TooSlowError):
+                return attempt(binary, trigger)
+        return attempt(binary, trigger)
+
+    return repeat
 
 
 class Valleys(Mesh):
@@ -64,24 +82,31 @@ def comparisons(node: Phone) -> int:
     return Path(f"{node.data}.log").read_text().count("compared blocks with a peer")
 
 
+def has_merged(node: Phone) -> bool:
+    return (node.status() or {}).get("blocks", 0) > 2 * PAYMENTS
+
+
 def meet(mesh: Mesh, node: Phone, neighbour: Phone, rate: int) -> None:
     """Returns once both know what the node lacks, and it is fetching a bundle."""
     before = comparisons(node)
     mesh.links[neighbour.name, node.name].rate = rate
     mesh.heal(f"{neighbour.name}-{node.name}")
     need(lambda: comparisons(node) > before and comparisons(neighbour), "reconciliation")
-    need(lambda: (node.status() or {}).get("merge"), "download")
+    need(lambda: (node.status() or {}).get("merge") or has_merged(node), "download")
 
 
-def sell(stall: Phone, payer: Phone) -> str:
+def sell(stall: Phone, payer: Phone, node: Phone) -> str:
+    """Returns a payment that is in dispute while this node merges."""
     sale = payer.pay(stall, 5000)
-    need(lambda: stall.entry(sale).get("origin") == "disputed", "dispute")
+    need(lambda: stall.entry(sale).get("origin") == "disputed" or has_merged(node), "dispute")
+    if has_merged(node):
+        raise TooSlowError
     return sale
 
 
 def finish_merge(mesh: Mesh, node: Phone, giver: str) -> None:
     mesh.links[giver, node.name].rate = FAST
-    need(lambda: (node.status() or {}).get("blocks", 0) > 2 * PAYMENTS, "merge")
+    need(lambda: has_merged(node), "merge")
 
 
 def accepts(stall: Phone, sale: str, seconds: float) -> tuple[bool, str]:
@@ -90,13 +115,14 @@ def accepts(stall: Phone, sale: str, seconds: float) -> tuple[bool, str]:
 
 
 @case
+@in_order
 def honest_sale_waits_when_one_of_two_equal_neighbours_leaves(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The second neighbour buys, and leaves during the first's bundle. In the control he stays."""
     with cut_off(binary, "fs") as mesh:
         stall, first, second = mesh["fs fa fb"]
         meet(mesh, stall, first, SLOW)
         meet(mesh, stall, second, FAST)
-        sale = sell(stall, second)
+        sale = sell(stall, second, stall)
         mesh.cut("fb-fs", up=not trigger)
         finish_merge(mesh, stall, "fa")
         return accepts(stall, sale, 90)
@@ -106,30 +132,31 @@ def sell_for_spent_money(mesh: Mesh) -> tuple[Phone, str]:
     stall, first, second, payer = mesh["fs fa fb p"]
     meet(mesh, stall, first, SLOW)
     meet(mesh, stall, second, FAST)
-    return stall, sell(stall, payer)
+    return stall, sell(stall, payer, stall)
 
 
 def has_left(stall: Phone) -> bool:
-    return (stall.status() or {}).get("peers") == 2
+    return need(stall.status, "status")["peers"] < 3
 
 
 @case
+@in_order
 def other_blocks_pass_for_a_declined_backlog(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Only the second neighbour has the payer's rival. He leaves as the first's larger bundle ends, or else stays."""
-    for _ in range(3):
-        with cut_off(binary, "fs", "p-fs") as mesh:
-            stall, sale = sell_for_spent_money(mesh)
-            mesh.cut("fb-fs", up=not trigger)
-            finish_merge(mesh, stall, "fa")
-            # On a machine so slow that she has already missed him, this was the next case.
-            if not has_left(stall):
-                need(lambda: not trigger or has_left(stall), "end of the link")  # noqa: B023
-                is_accepted, seen = accepts(stall, sale, 5)
-                return not is_accepted, seen
-    raise AssertionError("the link always ended before the bundle")
+    with cut_off(binary, "fs", "p-fs") as mesh:
+        stall, sale = sell_for_spent_money(mesh)
+        mesh.cut("fb-fs", up=not trigger)
+        finish_merge(mesh, stall, "fa")
+        # If she has already missed him, this is the next case.
+        if has_left(stall):
+            raise TooSlowError
+        need(lambda: not trigger or has_left(stall), "end of the link")
+        is_accepted, seen = accepts(stall, sale, 5)
+        return not is_accepted, seen
 
 
 @case
+@in_order
 def other_blocks_pass_for_a_backlog_whose_link_has_broken(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, but she has noticed that he has left before the first's bundle ends."""
     with cut_off(binary, "fs", "p-fs") as mesh:
@@ -147,7 +174,7 @@ def change_role_in_merge(binary: Path, payer: str, changes_role: bool, seconds: 
     with cut_off(binary, "Fk", "s-Fk" if payer == "fb" else "s-Fk p-Fk") as mesh:
         kiosk, stall = mesh["Fk s"]
         meet(mesh, kiosk, mesh.nodes["fb"], SLOW)
-        sale = sell(stall, mesh.nodes[payer])
+        sale = sell(stall, mesh.nodes[payer], kiosk)
         if changes_role:
             stall.flags.remove("--light")
             stall.restart()
@@ -157,11 +184,13 @@ def change_role_in_merge(binary: Path, payer: str, changes_role: bool, seconds: 
 
 
 @case
+@in_order
 def honest_sale_stays_risky_after_a_change_of_role_in_a_merge(binary: Path, trigger: bool) -> tuple[bool, str]:
     return change_role_in_merge(binary, "fb", trigger, 15 if trigger else 180)
 
 
 @case
+@in_order
 def change_of_role_in_a_merge_lets_spent_money_pass(binary: Path, trigger: bool) -> tuple[bool, str]:
     is_accepted, seen = change_role_in_merge(binary, "p", trigger, 15)
     return not is_accepted, seen

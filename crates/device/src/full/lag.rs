@@ -32,8 +32,8 @@ pub(super) struct LagWatch {
     pub lag: Lag,
     /// Its last checkpoint at the last review.
     counted: u64,
-    /// Whether a large bundle has come whole since the last review, or the checkpoint of its newest state root.
-    pub has_blocks: bool,
+    /// Whether a large bundle has come whole since the last review.
+    pub has_bundle: bool,
     /// The number of a state root whose checkpoint does not count yet, and since when it has held that.
     awaited: Option<(u64, Duration)>,
     /// The wait for a bundle that is arriving while a signed root is ahead.
@@ -144,7 +144,8 @@ impl<D: Disk> Full<D> {
         let is_offered = is_offered || signed > counted && cx.router.reach(clock).is_changing;
         let is_described = is_merging && self.is_backlog_described(cx);
         let watch = &mut self.lag_watch;
-        watch.has_blocks |= counted > watch.counted && counted >= signed;
+        let has_bundle = std::mem::take(&mut watch.has_bundle);
+        let has_newest_checkpoint = counted > watch.counted && counted >= signed;
         watch.follow(clock, counted, signed);
         let is_connected = cx.best_node_in_reach() == Some(Destination::Ledger);
         watch.connected_at = if is_connected { watch.connected_at.or(Some(clock.now())) } else { None };
@@ -168,9 +169,10 @@ impl<D: Disk> Full<D> {
             watch.disputes.give_back(earned);
             watch.hearsay.give_back(earned);
         }
-        let has_caught_up = std::mem::take(&mut watch.has_blocks) && !is_merging && !is_overdue;
+        let has_caught_up = (has_bundle || has_newest_checkpoint) && !is_merging && !is_overdue;
         // With the ledger in reach, the next session may be left to the feed, and a sale waits for finality in any case.
-        if has_caught_up && (is_connected || !self.sessions.has_postponed_backlog()) {
+        let lacks_backlog = || self.sessions.has_postponed_backlog() || self.lattice.surely_lacks_backlog();
+        if has_caught_up && (is_connected || !lacks_backlog()) {
             self.lattice.forget_backlog();
         }
         let has_disputes = self.lattice.review_disputes();
@@ -187,7 +189,8 @@ impl<D: Disk> Full<D> {
         } else {
             watch.lag.give_up(Ref(self.lattice.len()));
         }
-        if has_caught_up {
+        // A checkpoint does not bring the provisional blocks of a bundle that has stalled.
+        if has_caught_up && (is_connected || has_bundle || self.sessions.progress(clock.now()).is_none()) {
             watch.lag.resolve();
         }
         watch.lag.update(is_overdue || has_backlog, waits_from, is_described, awaits_disputes);

@@ -458,6 +458,14 @@ fn spend_in_town(mesh: &mut Mesh) -> BlockId {
     spent
 }
 
+/// The neighbour's backlog is the town's and one block more. Both touch the neighbour's account.
+fn add_to_neighbours_backlog(mesh: &mut Mesh) {
+    mesh.town.send(NEIGHBOUR, STRANGER, 2);
+    mesh.publish_to(TOWN);
+    mesh.publish_to(NEIGHBOUR);
+    mesh.pay(NEIGHBOUR, STRANGER, 1);
+}
+
 fn await_neighbours_bundle(mesh: &mut Mesh) {
     mesh.within(60, |mesh| mesh[NODE].lattice().len() >= mesh[NEIGHBOUR].lattice().len());
 }
@@ -492,7 +500,9 @@ fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_the_other_peer_leave
 fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
     let (mut mesh, spent) = meet_two_with_one_backlog(|mesh| {
         let spent = spend_in_town(mesh);
-        mesh.pay(NEIGHBOUR, STRANGER, 1);
+        [1, 2].into_iter().for_each(|cents| _ = mesh.pay(NEIGHBOUR, STRANGER, cents));
+        mesh.wait(1);
+        assert_eq!(mesh[TOWN].lattice().len(), mesh[NEIGHBOUR].lattice().len());
         spent
     });
     await_neighbours_bundle(&mut mesh);
@@ -506,12 +516,7 @@ fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
 #[test]
 #[should_panic(expected = "an honest payment waits")]
 fn a_larger_backlog_ends_the_dispute_of_one_whose_peer_has_left() {
-    let (mut mesh, ()) = meet_two_with_one_backlog(|mesh| {
-        mesh.town.send(NEIGHBOUR, STRANGER, 2);
-        mesh.publish_to(TOWN);
-        mesh.publish_to(NEIGHBOUR);
-        mesh.pay(NEIGHBOUR, STRANGER, 1);
-    });
+    let (mut mesh, ()) = meet_two_with_one_backlog(add_to_neighbours_backlog);
     await_neighbours_bundle(&mut mesh);
     mesh.cut_off(TOWN);
     let send = mesh.pay(NEIGHBOUR, NODE, 49);
@@ -519,24 +524,102 @@ fn a_larger_backlog_ends_the_dispute_of_one_whose_peer_has_left() {
     assert!(is_accepted(&mut mesh, NODE, &send), "an honest payment waits");
 }
 
-#[test]
-#[should_panic(expected = "spent money is accepted")]
-fn a_neighbours_bundle_does_not_end_the_dispute_of_a_backlog_whose_link_has_broken() {
-    let (mut mesh, _) = meet_two_with_one_backlog(spend_in_town);
+/// The town's link breaks and the node is paid, and only then does the neighbour's bundle come.
+fn accepts_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> bool {
+    let (mut mesh, _) = meet_two_with_one_backlog(diverge);
     mesh.meddle(|_, _, message| match message {
         Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
         _ => vec![message],
     });
     mesh.within(20, |mesh| mesh[NODE].lattice().disputes().additions >= 2);
     mesh.cut_off(TOWN);
-    let send = mesh.pay(PAYER, NODE, 49);
+    let send = mesh.pay(payer, NODE, 49);
     mesh.within(2, |mesh| mesh[NODE].is_in_dispute(&send));
+    mesh.wait(60);
     mesh.stop_meddling();
     mesh.cut(NEIGHBOUR, NODE);
     mesh.join(NEIGHBOUR, NODE);
     await_neighbours_bundle(&mut mesh);
     mesh.wait(30);
-    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
+    is_accepted(&mut mesh, NODE, &send)
+}
+
+#[test]
+fn honest_sales_go_on_once_a_neighbour_has_brought_more_than_a_backlog_whose_link_has_broken() {
+    assert!(accepts_after_broken_link(add_to_neighbours_backlog, NEIGHBOUR));
+}
+
+#[test]
+fn a_smaller_bundle_does_not_end_the_dispute_of_such_a_backlog() {
+    let diverge = |mesh: &mut Mesh| {
+        (1..10).for_each(|cents| _ = mesh.town.send(STRANGER, STRANGER + 1, cents));
+        spend_in_town(mesh)
+    };
+    assert!(!accepts_after_broken_link(diverge, PAYER));
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn nor_does_a_bundle_with_more_blocks_but_others() {
+    let diverge = |mesh: &mut Mesh| {
+        (1..10).for_each(|cents| _ = mesh.pay(NEIGHBOUR, STRANGER, cents));
+        spend_in_town(mesh)
+    };
+    assert!(!accepts_after_broken_link(diverge, PAYER), "spent money is accepted");
+}
+
+/// The node has begun to fetch the town's backlog, from the town or through a bridge. It is paid, and that link breaks.
+/// A neighbour then brings a checkpoint that has none of the backlog.
+fn accepts_after_unrelated_checkpoint(is_beside_bridge: bool, cuts_power: bool) -> bool {
+    const BRIDGE: usize = 7;
+    let mut mesh = Mesh::new("LFFlFllF");
+    mesh.configure(TOWN, Config { inline_bytes: 1024, ..Config::DEFAULT });
+    mesh.chain(&[PAYER, NODE, BRIDGE]);
+    mesh.wait(30);
+    mesh.town.send(STRANGER, STRANGER + 1, 1);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.join(LEDGER, NEIGHBOUR);
+    mesh.wait(20);
+    mesh.cut_off(LEDGER);
+    make_backlog(&mut mesh);
+    spend_all(&mut mesh);
+    mesh.publish_to(TOWN);
+    mesh.wait(100);
+
+    mesh.meddle(|_, _, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) | Message::Feed(_) => Vec::new(),
+        Message::Gossip(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, if is_beside_bridge { BRIDGE } else { NODE });
+    mesh.within(20, |mesh| mesh[NODE].merge_progress().is_some());
+    assert_eq!(mesh[NODE].lattice().dispute_revision().is_none(), is_beside_bridge);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.wait(5);
+    [TOWN, BRIDGE].into_iter().for_each(|node| mesh.cut_off(node));
+    if cuts_power {
+        mesh.cut_power(NODE);
+        mesh.join(PAYER, NODE);
+    }
+    mesh.throughout(45, |mesh| !is_accepted(mesh, NODE, &send));
+
+    mesh.stop_meddling();
+    let counted = mesh[NODE].lattice().last_checkpoint().0;
+    mesh.join(NEIGHBOUR, NODE);
+    mesh.within(20, |mesh| mesh[NODE].lattice().last_checkpoint().0 > counted);
+    mesh.wait(30);
+    is_accepted(&mut mesh, NODE, &send)
+}
+
+#[test]
+fn an_unrelated_checkpoint_does_not_end_the_dispute_of_a_backlog() {
+    assert!(!accepts_after_unrelated_checkpoint(false, false) && !accepts_after_unrelated_checkpoint(false, true));
+}
+
+#[test]
+fn nor_does_it_end_the_doubt_of_a_node_that_has_not_reconciled() {
+    assert!(!accepts_after_unrelated_checkpoint(true, false));
 }
 
 /// The backlog and the rates are both about a thousandth of real ones.

@@ -41,6 +41,8 @@ struct Backlog {
     is_untouched: Vec<bool>,
     /// The blocks from this number on were not compared with it.
     mark: u32,
+    /// It has so many blocks that were not held below the mark.
+    blocks: u32,
 }
 
 impl Dispute {
@@ -57,7 +59,14 @@ impl Dispute {
 impl Backlog {
     fn add(&mut self, other: &Self) {
         self.is_untouched = self.is_untouched.iter().zip(&other.is_untouched).map(|(one, two)| *one && *two).collect();
+        let end = self.end().max(other.end());
         self.mark = self.mark.min(other.mark);
+        self.blocks = end - self.mark;
+    }
+
+    /// A lattice that holds it has at least so many blocks.
+    fn end(&self) -> u32 {
+        self.mark.saturating_add(self.blocks)
     }
 }
 
@@ -100,15 +109,22 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// Notes that a peer's backlog has no block of these accounts, as of a reconciliation of the blocks below `mark`. A later
-    /// block of any other account may have a rival in it.
-    pub fn note_backlog(&mut self, is_untouched: Vec<bool>, mark: u32) {
-        let mut backlog = Backlog { is_untouched, mark };
+    /// block of any other account may have a rival in it. It has so many `blocks` that were not among those.
+    pub fn note_backlog(&mut self, is_untouched: Vec<bool>, mark: u32, blocks: u32) {
+        let mut backlog = Backlog { is_untouched, mark, blocks };
         if let Some(known) = &self.disputes.backlog {
             backlog.add(known);
         }
         self.disputes.backlog = Some(backlog);
         self.disputes.additions += 1;
         self.revise_disputes();
+    }
+
+    /// Whether too few blocks have come since for that backlog to be among them. That enough have come proves nothing.
+    pub fn surely_lacks_backlog(&self) -> bool {
+        let Disputes { backlog, overdue_backlog, .. } = &self.disputes;
+        let latest = backlog.as_ref().or(overdue_backlog.as_ref().map(|(backlog, _)| backlog));
+        latest.is_some_and(|backlog| self.len() < backlog.end())
     }
 
     /// That backlog has come.

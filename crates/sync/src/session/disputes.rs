@@ -44,6 +44,7 @@ pub(super) struct Description {
     checkpoint: u64,
     is_untouched: Vec<bool>,
     mark: u32,
+    blocks: u32,
 }
 
 /// Disputes that differ only in their blocks.
@@ -119,6 +120,7 @@ impl Description {
             checkpoint: outcome.missing.checkpoint,
             is_untouched: std::mem::take(&mut outcome.is_untouched),
             mark: outcome.missing.mark,
+            blocks: outcome.wanted,
         }
     }
 }
@@ -194,7 +196,7 @@ impl<D: PieceStore> Sessions<D> {
         let described =
             Backlog { link: peer, session: session.id, fingerprint: None, first_fingerprint, is_held: false };
         self.disputes.described.insert(source, described);
-        cx.lattice.note_backlog(backlog.is_untouched, backlog.mark);
+        cx.lattice.note_backlog(backlog.is_untouched, backlog.mark, backlog.blocks);
         let blocks = backlog.forked.into_iter().collect();
         self.note_disputes(cx, Batch { checkpoint: backlog.checkpoint, has_rival: true, blocks, source, until });
     }
