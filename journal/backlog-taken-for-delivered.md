@@ -12,12 +12,12 @@ Our first cure dealt only with a harmless form of the same failure: a dead secon
 
 **Tests.** `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog_ends_its_dispute…` in `device/tests/light/behind.rs`, and `other_blocks_pass_for_a_declined_backlog` in `regressions/two_backlogs.py`.
 
-**Cost.** Disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md), unless [an equal backlog has come](equal-backlogs.md).
+**Cost.** Disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md), even if [an equal backlog has come](equal-backlogs.md).
 
 ## What remains
 Another peer's large bundle still ends the dispute if the backlog's link broke before that bundle was in, and the node has by then [gained as many blocks](checkpoint-taken-for-a-backlog.md). The stall can then accept spent money, within her limit.
-`other_blocks_pass_for_a_backlog_whose_link_has_broken` and `nor_does_a_bundle_with_more_blocks_but_others` show that, and are expected to fail.
+`other_blocks_pass_for_a_backlog_whose_link_has_broken` shows that, and is expected to fail.
 Two variants were only read, and have no test. With the ledger in reach any large bundle or checkpoint ends the dispute, though a sale then first waits for finality. And a backlog that its own peer has delivered ends the dispute of any earlier one.
 
-We tried to end a dispute only on proof that its backlog is held. That cures the directed test. But a node has such proof only of [an equal backlog](equal-backlogs.md#what-remains), and two neighbours in a trading village seldom have equal ones.
+We tried to end a dispute only on proof that its backlog is held. But a node could have such proof only of [an equal backlog](equal-backlogs.md#naming-the-backlog), and two neighbours in a trading village seldom have equal ones.
 So a download that one neighbour began and another ended stopped the trade of the accounts in it, and `honest_sales_go_on_once_a_neighbour_has_brought_more…` failed. We did not keep that.

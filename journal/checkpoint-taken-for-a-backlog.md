@@ -8,7 +8,7 @@ The stall was told "Hand it over" for money that the backlog had spent, with 903
 **Cause.** `review_lag` took the newest checkpoint, like any large bundle, for the arrival of whatever the node had waited for. But a checkpoint brings no provisional blocks.
 
 **Fix.** A dispute now records how many blocks its backlog has. While the ledger is out of reach, neither a checkpoint nor another peer's bundle ends it before the node has gained so many.
-The count only ever keeps a dispute, and [never ends one](equal-backlogs.md#a-cure-that-was-undone).
+The count only ever keeps a dispute, and [never ends one](equal-backlogs.md#counting-blocks).
 A node that has not reconciled has no count. There a checkpoint no longer clears the payments that were held up, while the node still needs a bundle.
 
 **Tests.** `an_unrelated_checkpoint_does_not_end…`, `nor_does_it_end_the_doubt_of_a_node_that_has_not_reconciled` and `a_smaller_bundle_does_not_end…`, in `device/tests/light/behind.rs`.

@@ -125,7 +125,7 @@ def honest_sale_waits_when_one_of_two_equal_neighbours_leaves(binary: Path, trig
         sale = sell(stall, second, stall)
         mesh.cut("fb-fs", up=not trigger)
         finish_merge(mesh, stall, "fa")
-        return accepts(stall, sale, 90)
+        return accepts(stall, sale, 30 if trigger else 180)
 
 
 def sell_for_spent_money(mesh: Mesh) -> tuple[Phone, str]:

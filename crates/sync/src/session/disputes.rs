@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Acct, Address, BlockStore, Dispute, Hash};
+use kestrel_lattice::{Acct, Address, BlockStore, Dispute};
 use serde::{Deserialize, Serialize};
 
-use super::machine::{Download, Session};
+use super::machine::Download;
 use super::{Context, Message, Sessions};
 use crate::reconcile::Outcome;
 use crate::transfer::PieceStore;
@@ -57,20 +57,9 @@ struct Batch {
     until: Duration,
 }
 
-/// One peer's backlog that the lattice has been told of.
-struct Backlog {
-    /// Where it was last described.
-    link: Peer,
-    session: u32,
-    /// Of all that the peer held then, and when it first named a backlog on that link.
-    fingerprint: Option<Hash>,
-    first_fingerprint: Option<Hash>,
-    /// Whether that session or a later one has brought all that the peer held.
-    is_held: bool,
-}
-
 pub(super) struct Disputes {
-    described: BTreeMap<Address, Backlog>,
+    /// The peers whose backlogs the lattice has been told of, and the link on which each was described.
+    described: BTreeMap<Address, Peer>,
     relayed: Meter,
     kept: VecDeque<Batch>,
 }
@@ -82,34 +71,6 @@ impl Default for Disputes {
             relayed: Meter::new(RELAYED, Timer::BlockRefill.period()),
             kept: VecDeque::new(),
         }
-    }
-}
-
-impl Disputes {
-    /// The peer says what it held as the session with this number began.
-    pub fn name_backlog(&mut self, session: &Session, id: u32, fingerprint: Hash) {
-        if let Some(backlog) = self.backlog_on(session).filter(|backlog| backlog.session == id) {
-            backlog.fingerprint = Some(fingerprint);
-            backlog.first_fingerprint.get_or_insert(fingerprint);
-        }
-    }
-
-    /// The latest session on this link has brought all that the peer held.
-    pub fn note_held(&mut self, session: &Session) {
-        if let Some(backlog) = self.backlog_on(session) {
-            backlog.is_held = true;
-        }
-    }
-
-    fn backlog_on(&mut self, session: &Session) -> Option<&mut Backlog> {
-        self.described.get_mut(&session.address).filter(|backlog| backlog.link == session.peer)
-    }
-
-    /// Whether we hold all of a peer's blocks who once had the very same as this backlog's.
-    fn holds_copy_of(&self, backlog: &Backlog) -> bool {
-        let held = self.described.values().filter(|other| other.is_held);
-        let mut fingerprints = held.flat_map(|other| [other.first_fingerprint, other.fingerprint]);
-        backlog.fingerprint.is_some() && fingerprints.any(|fingerprint| fingerprint == backlog.fingerprint)
     }
 }
 
@@ -182,7 +143,7 @@ impl<D: PieceStore> Sessions<D> {
 
     /// Whether we have declined such a backlog, as when another peer's bundle brings most of it. The next session fetches the rest.
     pub fn has_postponed_backlog(&self) -> bool {
-        let mut links = self.disputes.described.values().filter_map(|backlog| self.links.get(&backlog.link));
+        let mut links = self.disputes.described.values().filter_map(|peer| self.links.get(peer));
         links.any(|link| link.session.has_declined)
     }
 
@@ -191,11 +152,7 @@ impl<D: PieceStore> Sessions<D> {
             return;
         }
         let (source, until) = (self.links[&peer].session.address, cx.clock.now() + Timer::ClaimedCheckpoints.period());
-        let session = &self.links[&peer].session;
-        let first_fingerprint = self.disputes.backlog_on(session).and_then(|earlier| earlier.first_fingerprint);
-        let described =
-            Backlog { link: peer, session: session.id, fingerprint: None, first_fingerprint, is_held: false };
-        self.disputes.described.insert(source, described);
+        self.disputes.described.insert(source, peer);
         cx.lattice.note_backlog(backlog.is_untouched, backlog.mark, backlog.blocks);
         let blocks = backlog.forked.into_iter().collect();
         self.note_disputes(cx, Batch { checkpoint: backlog.checkpoint, has_rival: true, blocks, source, until });
@@ -237,14 +194,8 @@ impl<D: PieceStore> Sessions<D> {
                 || self.transfers.packers_awaited().any(|packer| packer == *address) && self.expects_bundle(cx.clock)
         };
         // Only the link that was asked counts. Another to that peer may be new and have no failures, or be dead and never answer.
-        let has_delivered = |(address, backlog): (&Address, &Backlog)| {
-            let link = self.links.get(&backlog.link);
-            // A fingerprint is only its sender's word, so a peer that can still be asked must answer for itself.
-            let is_held = backlog.is_held || link.is_none() && self.disputes.holds_copy_of(backlog);
-            if is_held && !is_downloading(address) {
-                return true;
-            }
-            let Some(link) = link else { return false };
+        let has_delivered = |(address, peer): (&Address, &Peer)| {
+            let Some(link) = self.links.get(peer) else { return false };
             matches!(link.session.download, Download::Idle)
                 && !link.session.has_declined
                 && link.trigger.failures == 0

@@ -31,7 +31,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockStore, Hash};
+use kestrel_lattice::{Address, BlockStore};
 
 use super::disputes::{self, Description};
 use super::message::{Delivery, Frame, Message, Request};
@@ -59,8 +59,6 @@ pub(super) struct Session {
     /// The session speaks of the blocks below this, and whether that is all that a caught-up device held.
     pub mark: u32,
     vouches: bool,
-    /// The lattice's fingerprint at the start, unless the session speaks of an earlier moment.
-    fingerprint: Option<Hash>,
     /// The accounts that the peer says it has capped.
     pub capped: Vec<Address>,
     /// On an uplink, the last checkpoint that the peer says it has counted.
@@ -158,7 +156,6 @@ impl Session {
             known,
             mark,
             vouches,
-            fingerprint: None,
             capped,
             counted: 0,
             has_withheld,
@@ -192,12 +189,6 @@ impl Session {
     /// Whether the peer has answered with this bundle, and we are fetching it.
     pub fn awaits(&self, bundle: BundleId) -> bool {
         matches!(self.download, Download::Transferring(id, _) if id == bundle)
-    }
-
-    /// Whether the bundle that is on its way in answers the latest session, and nothing was withheld in that.
-    pub fn is_answered_in_full(&self) -> bool {
-        let (Download::Unpacking(answered) | Download::Transferring(_, answered)) = self.download else { return false };
-        answered.session == self.id && !self.has_withheld
     }
 
     /// Starts a session about the blocks below `mark`.
@@ -312,9 +303,6 @@ impl Session {
             outcome.missing.defer_losers(cx.lattice);
             outcome.fork_points.clear();
         } else if is_large {
-            if let Some(fingerprint) = self.fingerprint {
-                cx.send(self.peer, Message::Backlog(self.id, fingerprint));
-            }
             disputes::send_forced(cx, self.peer, &outcome);
         }
         outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
@@ -421,7 +409,6 @@ impl Session {
     fn begin<S: BlockStore>(&mut self, cx: &Context<S>, mark: u32, reconciliation: Reconciliation, leads: bool) {
         (self.known, self.mark, self.has_withheld) = (cx.lattice.len(), mark, false);
         self.vouches = cx.health.vouches && mark == cx.lattice.len();
-        self.fingerprint = (mark == cx.lattice.len()).then(|| cx.lattice.fingerprint());
         self.phase = Phase::Reconciling {
             reconciliation: reconciliation.in_slices_of(cx.config.slice_blocks).into(),
             leads,

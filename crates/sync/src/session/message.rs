@@ -1,7 +1,7 @@
 //! What two devices say to each other in order to catch up. `docs/messages-and-timers.md` has the table of all messages.
 
+use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::carry::{Advert, Path};
@@ -31,8 +31,6 @@ pub enum Message {
     Capped(#[serde(deserialize_with = "at_most::<_, _, { Capped::MOST }>")] Vec<Address>),
     /// These blocks may be rejected by a backlog that I have, or have heard of.
     Disputes(DisputeList),
-    /// The session with this number has shown that you lack a large backlog. This is the fingerprint of all that I held as it began.
-    Backlog(u32, Hash),
 }
 
 /// What a peer needs to know in order to tell when a session is due.
