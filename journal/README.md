@@ -406,6 +406,11 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [One run paid two closed accounts of one heir](two-closed-accounts-of-one-heir.md) |
 | | [One damaged page in an old round stopped the books after an upgrade](upgrade-of-damaged-books.md) |
 | | [The upgrade took a copy of a bank's file for the first file](upgrade-takes-a-copy.md) |
+| | [An unrelated checkpoint ended the dispute of a backlog](checkpoint-taken-for-a-backlog.md) |
+| | [Two debts between the same people are repaid round and round](debts-that-go-round.md) |
+| | [Honest sales wait when one of two neighbours with the same backlog leaves](equal-backlogs.md) |
+| | [After an old disk, a request that is paid in part is called paid](request-read-on-a-lost-disk.md) |
+| | [Two purchases at one price in one minute can be one block](two-orders-one-block.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |
