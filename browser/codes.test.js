@@ -6,6 +6,8 @@ import { test } from "node:test";
 import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+/** A frame is filmed only if the page has shown it for so long. */
+const LEGIBLE_MS = 100;
 
 /** Light wallets that have had their grants, and are then cut off from everything, each other included. */
 async function apart(t, accounts) {
@@ -25,24 +27,26 @@ async function apart(t, accounts) {
 
 /**
  * Points the camera at a page, until each frame that is to be seen there has been filmed.
- * A screenshot can take longer than a frame is shown, so a copy of each frame is held over the code meanwhile.
+ * A screenshot can take longer than a frame is shown, so each frame is held in its place meanwhile.
  */
 async function film(rig, page, count = 1) {
   const frames = await page.evaluateHandle(() => new Map());
   const seenAll = ([frames, count]) => {
     const code = document.querySelector(".qr");
-    return code && frames.set(code.innerHTML, code.cloneNode(true)).size === count;
+    if (code && code === frames.lastSeen) frames.set(code.innerHTML, code.cloneNode(true));
+    frames.lastSeen = code;
+    return frames.size === count;
   };
-  await page.waitForFunction(seenAll, [frames, count]);
+  await page.waitForFunction(seenAll, [frames, count], { polling: LEGIBLE_MS });
   const pictures = [];
   for (let at = 0; at < count; at++) {
-    const held = await frames.evaluateHandle((frames, at) => {
-      const [frame, { x, y, width, height }] = [[...frames.values()][at], document.querySelector(".qr").getBoundingClientRect()];
-      Object.assign(frame.style, { position: "fixed", margin: 0, left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px` });
-      return document.body.appendChild(frame);
+    const place = await frames.evaluateHandle((frames, at) => {
+      const place = document.querySelector(".qr").parentNode;
+      place.replaceChildren([...frames.values()][at]);
+      return Object.assign(place, { replaceChildren() {} });
     }, at);
     pictures.push(await stillPicture(page));
-    await held.evaluate((frame) => frame.remove());
+    await place.evaluate((place) => delete place.replaceChildren);
   }
   await rig.writeFilm(rig.film, pictures);
 }

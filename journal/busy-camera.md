@@ -28,7 +28,8 @@ Over 500 scans through the fake camera, and 4,000 bare codes, had all passed, si
 
 **Cause.** The test kept a screenshot only if the code was the same before and after it. A frame is shown for 250 ms, so where a screenshot took longer, none was ever kept. The product was not at fault.
 
-**Fix.** The test copies each frame that the page shows, and holds the copy over the code during the screenshot. It also takes screenshots until two are alike, and replaces the film by a rename. Its steps, assertions and time limits are the same.
+**Fix.** The test copies each frame that the page shows for 100 ms, and holds it in the code's place during the screenshot. It also takes screenshots until two are alike, and replaces the film by a rename. Its steps, assertions and time limits are the same.
+An independent reader showed that a first version, which laid the copy over the page, passed with every code invisible.
 
 ## Found by reading
 | Fault | Fix |
