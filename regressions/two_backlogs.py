@@ -111,6 +111,9 @@ def finish_merge(mesh: Mesh, node: Phone, giver: str) -> None:
 
 def accepts(stall: Phone, sale: str, seconds: float) -> tuple[bool, str]:
     entry = poll(lambda: stall.entry(sale), lambda entry: entry.get("advice") == "accept", seconds)
+    # With its dispute over, a sale may still wait a while for another reason.
+    if (entry.get("advice"), entry.get("origin")) == ("wait", "clean"):
+        entry = stall.advice(sale)
     return entry.get("advice") == "accept", f"she is told {told(entry)}"
 
 
