@@ -71,7 +71,7 @@ def unlisted_notaries_are_needed_again_after_a_power_cut(binary, trigger):
 
 @case
 def database_is_lost_before_the_new_notaries_are_filled(binary, trigger):
-    """Four newcomers on slow lines take over, while the gateway is cut off. All eight notaries run throughout."""
+    """Four newcomers on slow lines take over, while the gateway is cut off. The old ones stop once unlisted."""
     with notarised(binary, "F-G") as mesh:
         payer, gateway, ledger = mesh["F G L"]
         with ThreadPoolExecutor() as pool:
@@ -82,6 +82,8 @@ def database_is_lost_before_the_new_notaries_are_filled(binary, trigger):
         for notary in newcomers:
             notary.link.rate, notary.link.delay_s = 10_000, 0.1
         move_to(mesh, newcomers)
+        for notary in mesh.witnesses[:4]:
+            notary.kill()
         if not trigger:
             speed_up(newcomers)
             need(lambda: notaries_have_all(ledger), "whole notaries", 120)
