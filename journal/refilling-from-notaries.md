@@ -19,6 +19,10 @@ The handover was written only at a start.
 
 **Fix.** It is also written with entry 1, if the database has none. **Test.** `database_that_is_made_anew_under_a_later_key_cannot_be_read`. It costs one statement in a database's life.
 
+## The manual said to restore a backup from before the new key
+The restore succeeds, and the ledger then refuses its own key, or if it is still running calls the database corrupt. Nothing is lost, but nothing becomes final.
+Such a backup may have numbers that the new key has used again, so the refusal stays. The manual and the error at a start now say to use an empty database, which the notaries fill.
+
 ## A gateway came first, and the signatures were lost
 A restored ledger got its settled blocks back from a gateway, which has no signatures for them. After 5 s it wrote those to its database too. If the notaries came sooner, their entries filled only the database. An owner on an empty disk waited for her last signature for good.
 

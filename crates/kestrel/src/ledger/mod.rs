@@ -152,7 +152,11 @@ pub fn run(args: Args) -> Result<()> {
         database.follow_key(later)?;
     }
     config.network = config.network.with_handover(database.network().handover());
-    ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
+    ensure!(
+        config.identity.key.public() == *config.network.ledger(),
+        "that is not the key of this network's ledger, as far as its database knows. If that database is from before the \
+         key was named, restore a later backup, or make an empty one with `kestrel create-ledger` for the notaries to fill"
+    );
     // The file of the network's keys names only the first ledger key, so gateways know a later one by its voucher alone.
     ensure!(
         config.network.handover().is_none() || config.identity.enrolment.is_some(),
