@@ -170,6 +170,20 @@ test("a tap opens the payment that it has touched, though the list moves under t
   assert.ok(till.url().includes(id));
 });
 
+test("a link that she has touched does not act on the screen that has replaced its own", async (t) => {
+  const { till } = await market(t, LIGHT);
+  await sees(till, ".history", "50.00");
+  // The browser tells of a new address only later, which no test could time to the length of a tap.
+  await till.evaluate(() => addEventListener("touchend", () => {
+    history.replaceState(null, "", "#/limit");
+    dispatchEvent(new HashChangeEvent("hashchange"));
+    document.querySelector("main").inert = true;
+    addEventListener("click", () => setTimeout(() => (document.body.dataset.tapped = location.hash)), true);
+  }, { once: true }));
+  await till.locator(".history a", { hasText: "50.00" }).tap();
+  assert.equal(await till.locator("body[data-tapped]").getAttribute("data-tapped"), "#/limit");
+});
+
 test("the home screen says that the history is incomplete, for as long as the node does", async (t) => {
   const { till } = await market(t, LIGHT);
   await sees(till, ".history", "50.00");

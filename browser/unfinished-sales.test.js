@@ -125,6 +125,19 @@ test("a waiting sale's payment stays pointed out, once the node has forgotten th
   assert.match(text, /may be an old payment/);
 });
 
+test("so does a part of a sale, which such a node does not even list", async (t) => {
+  const { stall, resident, till } = await market(t, LIGHT);
+  await resident.payCode(await ask(till, "12"), 500);
+  await sees(till, ".note", "paid so far");
+  await until(async () => (await stall.call("wallet")).money.final === 5500);
+  await till.route("**/v1/requests/*", (route) => route.fulfill({ json: { payments: [], paid: 0, advice: null, arrivals: [] } }));
+  await till.reload();
+  await till.locator(".qr").waitFor();
+  const text = await till.locator("main").innerText();
+  assert.doesNotMatch(text, /Not paid yet/);
+  assert.match(text, /5\.00.* came in/);
+});
+
 test("a code that is scanned again gets a warning, though it needs no receipt", async (t) => {
   const { stall, resident, till } = await market(t);
   const { id } = await resident.pay(stall, 1200);

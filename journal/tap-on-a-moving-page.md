@@ -11,4 +11,7 @@ The tap then opened the next payment, or nothing. Over twenty other tests tap a 
 
 **Test.** "a tap opens the payment that it has touched…" in `browser/left-sales.test.js`. Without the fix it opens the grant in the next row.
 
-**What remains.** The page can still move just before the finger comes down. A button that was drawn again during the tap, a mouse and the console are as before.
+**A fault of that fix.** An independent test found that Cancel, touched just as a payment's answer came, took its payer from "Paid" to the home screen. A new screen now ends the hold on a touch.
+The test is "a link that she has touched…".
+
+**What remains.** The page can still move just before the finger comes down. A touch on anything but a link or a button, a button that was drawn again during the tap, a mouse and the console are as before.

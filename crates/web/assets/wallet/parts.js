@@ -20,8 +20,9 @@ export function ignoreDoubleTap(element) {
 /** Gives a tap to the link or button that the finger came down on. A browser gives it to whatever has moved there since. */
 export function followTouches() {
   let touched = null;
-  addEventListener("pointerdown", ({ target }) => (touched = target.closest("a[href], button")), true);
-  addEventListener("pointercancel", () => (touched = null), true);
+  addEventListener("pointerdown", ({ pointerType, target }) => (touched = pointerType === "touch" ? target.closest("a[href], button") : null), true);
+  // What she has touched on one screen must not act on the next.
+  for (const name of ["pointercancel", "hashchange"]) addEventListener(name, () => (touched = null), true);
   addEventListener("click", (event) => {
     const meant = touched;
     touched = null;

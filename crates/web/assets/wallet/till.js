@@ -9,7 +9,7 @@ import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, hasWaitedFor, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished, wasAcceptedAlone } from "./unfinished.js";
+import { begin, finish, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished, waitedWith, wasAcceptedAlone } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
@@ -88,16 +88,23 @@ export function till(request, { watch, left }) {
     const words = t(`${isUndecided ? "undecided" : kind}-came`, { amount: money(arrival.amount) });
     return h("a.plain", { href: to("arrival", { amount, key, id: arrival.id }) }, note("care", "warning", words));
   };
+  /** @param {Payment} payment */
+  const pointToForgotten = ({ id, amount: cents }) =>
+    h("a.plain", { href: to("payment", { id }) }, note("care", "warning", t("maybe-old-came", { amount: money(cents) })));
   const refresh = oneAtATime(async () => {
     // A payment that is counted is not pointed out again, so a tab that nobody is looking at must not ask.
     if (document.hidden) return;
-    const { paid, advice, arrivals } = await fetchSale(request);
+    const { payments, paid, advice, arrivals } = await fetchSale(request);
+    const uncounted = advice ? [] : waitedWith(key).filter((id) => !payments.some((payment) => payment.id === id));
+    const unlisted = uncounted.filter((id) => !arrivals.some((arrival) => arrival.id === id));
+    const forgotten = await Promise.all(unlisted.map((id) => call(`history/${encodeURIComponent(id)}`).catch(() => null)));
     if (left.aborted) return;
     if (advice) return location.replace(to("sale", { amount, key }));
     serve(key);
-    const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id) || (unfinished(key) && hasWaitedFor(key, id)));
-    show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo));
-    const mayBePaid = unseen.some((arrival) => !amount || arrival.amount === Number(amount));
+    for (const { id } of payments) noteWaiting(key, id);
+    const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id) || uncounted.includes(id));
+    show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo), forgotten.filter(Boolean).map(pointToForgotten));
+    const mayBePaid = uncounted.length > 0 || unseen.some((arrival) => !amount || arrival.amount === Number(amount));
     if (state.trouble) showUnknown();
     else if (paid > 0) show(progress, note("care", "wait", t("paid-in-part", { paid: money(paid), missing: money(Number(amount) - paid) })));
     else show(progress, !mayBePaid && note("plain", "wait", t("not-paid-yet")));

@@ -78,11 +78,14 @@ export function shownBefore(key) {
 }
 
 /**
- * Whether a sale has been shown waiting with this payment. A node that has lost its disk no longer knows that it counted it.
+ * The payments with which an unfinished sale has waited. A node that has lost its disk no longer knows that it counted them.
  * @param {string} key
- * @param {string} id
+ * @returns {string[]}
  */
-export const hasWaitedFor = (key, id) => recall("waited", []).includes(`${key} ${id}`);
+export function waitedWith(key) {
+  if (!unfinished(key)) return [];
+  return recall("waited", []).filter((/** @type {string} */ item) => item.startsWith(`${key} `)).map((/** @type {string} */ item) => item.slice(key.length + 1));
+}
 
 /**
  * @param {string} key
