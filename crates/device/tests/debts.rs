@@ -1089,6 +1089,37 @@ fn an_amendment_of_the_write_off_on_an_old_disk_neither_undoes_an_earlier_one_no
     }
 }
 
+/// She looks at her history when the amended write-off has come, and her gateway's new statement has not.
+#[test]
+fn a_reinstated_loss_ends_with_its_repayment_though_the_statement_comes_late() {
+    let lost_cents = |mesh: &mut Mesh| {
+        rows(mesh, STALL);
+        mesh[STALL].owner().unwrap().history().money().lost
+    };
+    let mut mesh = Mesh::new(KINDS_WITH_AGENCY[0]);
+    let (_, lost) = fork(&mut mesh, BALANCE);
+    hamlet_comes_to_town(&mut mesh);
+    upgrade(&mut mesh);
+    mesh.chain(&[AGENCY, LEDGER, GATEWAY, PAYER]);
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(200);
+    assert_eq!((lost_cents(&mut mesh), owing(&mut mesh, STALL, &lost)), (PRICE, Owing::default()));
+
+    mesh.meddle(|_, to, message| if to == STALL && is_report(&message) { Vec::new() } else { vec![message] });
+    let lattice = mesh[AGENCY].lattice();
+    let mut amended = lattice.write_off().clone();
+    assert!(amended.reinstate(lattice, lattice.find(&lost).unwrap(), PRICE));
+    mesh[AGENCY].amend_write_off(amended);
+    mesh.within(30, |mesh| mesh[STALL].signed_write_off() == mesh[AGENCY].signed_write_off());
+    assert_eq!(lost_cents(&mut mesh), PRICE);
+
+    mesh.stop_meddling();
+    pay_for_good(&mut mesh, GATEWAY, PAYER, PRICE);
+    mesh.within(300, |mesh| mesh.balance(STALL) == BALANCE + PRICE);
+    mesh.wait(60);
+    assert_eq!(lost_cents(&mut mesh), 0, "she is repaid in full");
+}
+
 /// An expected failure: a wallet repays any part of a debt at once, and nothing sets two debts off against each other.
 #[test]
 #[should_panic(expected = "the same cents go round")]

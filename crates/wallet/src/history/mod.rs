@@ -158,8 +158,6 @@ pub struct History {
     /// The rejected payments that are not among those, and have been made good. What made them good may yet be rejected.
     repaid: Vec<u32>,
     money: Money,
-    /// What was lost in the payments that are not among those.
-    lost_in_closed: u64,
     version: u64,
     /// The version at which some payment's turn last changed.
     last_move: u64,
@@ -175,7 +173,7 @@ impl History {
             for (number, entry) in self.entries.extract_if(.., |number, _| view.listed(*number).is_none()) {
                 self.order.remove(&(entry.turn, number));
             }
-            (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), 0);
+            self.unsettled = self.entries.keys().copied().collect();
             self.dormant.clear();
             self.repaid.clear();
         }
@@ -227,15 +225,12 @@ impl History {
         }
         review.money.count_unlisted(view.unlisted_provisional());
         let balance = view.balance().cents.saturating_add(batched);
-        self.money = review.money.complete(balance, self.lost_in_closed.saturating_add(unlisted_losses));
+        self.money = review.money.complete(balance, unlisted_losses);
     }
 
     /// Has the next review look again at the payments that were made good.
     pub(crate) fn reopen_repaid(&mut self) {
-        for number in self.repaid.drain(..) {
-            self.lost_in_closed = self.lost_in_closed.saturating_sub(self.entries[&number].lost());
-            self.unsettled.push(number);
-        }
+        self.unsettled.append(&mut self.repaid);
     }
 
     fn review_unsettled(
@@ -265,6 +260,8 @@ impl History {
             let is_open = !state.status.is_final
                 || is_unclaimed
                 || is_owed
+                // A loss that is written off can become a debt again, and a light wallet hears of that in two steps.
+                || entry.lost() > 0
                 || state.repaid_withheld > 0 && entry.relied_on > 0
                 || state.saved == Some(false);
             if entry.direction == Direction::In && entry.changed == next {
@@ -273,7 +270,6 @@ impl History {
             if is_open {
                 money.count(entry, is_due);
             } else {
-                self.lost_in_closed = self.lost_in_closed.saturating_add(entry.lost());
                 if state.owing.owed > 0 {
                     self.dormant.extend(view.listed(*number).map(|payment| (purchase(&payment), *number)));
                 }
@@ -349,9 +345,13 @@ impl History {
         self.unsettled.iter().copied()
     }
 
-    /// The numbers of the lost payments to the owner that she has relied on.
+    /// The numbers of the lost payments to the owner that she has relied on, and that are not written off.
     pub fn lost_incomes(&self) -> impl Iterator<Item = u32> {
-        let is_lost_income = |entry: &Entry| entry.relied_on > 0 && entry.state.status.verdict == Verdict::Lost;
+        let is_lost_income = |entry: &Entry| {
+            let State { status, owing, .. } = entry.state;
+            let is_written_off = status.is_final && owing == Owing::default();
+            entry.relied_on > 0 && status.verdict == Verdict::Lost && !is_written_off
+        };
         let followed = self.unsettled.iter().chain(&self.repaid).copied();
         followed.filter(move |number| self.entries.get(number).is_some_and(is_lost_income))
     }
@@ -409,12 +409,12 @@ impl Money {
         self.undecided = self.undecided.saturating_sub(cents);
     }
 
-    fn complete(self, balance: u64, lost_in_closed: u64) -> Self {
-        let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(lost_in_closed));
+    fn complete(self, balance: u64, unlisted_losses: u64) -> Self {
+        let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(unlisted_losses));
         let provisional = proved.saturating_add(self.confirmed).min(balance);
         let at_risk = self.at_risk.saturating_add(self.undecided);
         let at_risk = [proved, self.confirmed, lost].into_iter().fold(at_risk, u64::saturating_add);
-        let lost_for_good = self.lost_for_good.saturating_add(lost_in_closed);
+        let lost_for_good = self.lost_for_good.saturating_add(unlisted_losses);
         Self { balance, provisional, lost, lost_for_good, at_risk, ..self }
     }
 }
