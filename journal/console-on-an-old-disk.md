@@ -13,7 +13,8 @@ The node also denied the closing, listed retired cash as owed, and gave old bala
 ## The totals and the other lists
 The same test had read that these still showed what the disk had, and `old_disk_shows_its_own_totals_and_lists` reproduces that: a final mint was missing from the totals, and a closing from its list.
 
-**Fix.** While the guard names a checkpoint that the data folder lacks, the totals are left out. The lists of households, closings, debtors and double spends, the register's file of grants and the exports answer 503. A closing can still be ordered.
+**Fix.** While the guard names a checkpoint that the data folder lacks, the totals are left out. The lists of households, kiosks, closings, debtors and double spends, the register's file of grants and the exports of the chain answer 503. A closing can still be ordered.
+The first form left out the kiosks, and an independent test so had a closed kiosk's certificate renewed. That waits too now.
 Waiting for a peer after every start was rejected, since an office with a sound disk and no uplink would then lose its register.
 
 **Cost, and what remains.** An old disk shows none of those until it has that checkpoint, or a person overrules the wait. If the guard has gone back too, nothing shows that the disk is old, and they tell what it has until it catches up.

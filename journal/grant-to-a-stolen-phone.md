@@ -7,4 +7,8 @@
 
 **Test.** `round_pays_a_stolen_phone_whose_closing_waits`.
 
-**Cost, and what remains.** The household waits for the closing, unless a person confirms the row or pays the new phone. An order with the agency as heir holds nothing back, since it may be a recall, which a grant is meant to end.
+**Cost, and what remains.** The household waits for the closing, unless a person confirms the row or pays the new phone. An order with the agency as heir holds nothing back, since the console cannot tell it from a recall, which a grant is meant to end. `so_does_it_if_the_agency_is_the_heir` is expected to fail. The device does know which orders are recalls, but that cure was not tried.
+
+## Compensation
+An independent test of this fix found that compensation paid such a phone too. A run is now refused as `closing-waits` while any of its payees is to be closed to another phone (`compensation_pays_a_stolen_phone_whose_closing_waits`).
+The other payees of that run wait too, and its dry run does not say so.

@@ -137,7 +137,7 @@ def old_disk_answers_before_catching_up(binary: Path, trigger: bool) -> tuple[bo
 @case
 def old_disk_shows_its_own_totals_and_lists(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The agency's disk goes back to before a mint and a closing. With the trigger its uplink is down at first."""
-    paths = ("closings", "households", "export/grants.csv?each=1", "debtors")
+    paths = ("closings", "households", "export/grants.csv?each=1", "debtors", "kiosks")
     with Programme(binary) as office:
         for name in ("old", "stolen", "new"):
             register(office, name)
@@ -151,6 +151,8 @@ def old_disk_shows_its_own_totals_and_lists(binary: Path, trigger: bool) -> tupl
         if trigger:
             money = done(office, "GET console").json()["money"]
             answers = [call(office, f"GET {path}").status for path in paths]
+            terms = {"key": office.public("old"), "name": "Ford", "quota": 9, "days": 30}
+            answers.append(call(office, "POST kiosks", terms).status)
             if money or set(answers) != {503}:
                 return False, f"the totals are {money}, and the lists get {answers}"
             order = {"account": office.address("stolen"), "heir": office.address("new")}
@@ -232,6 +234,23 @@ def compensation_spends_cash_that_is_handed_in_meanwhile(binary: Path, trigger: 
             office.pay("stall", "agency", 3000)
             await_hand_in(office)
         return compensate_while_books_are_busy(office, lambda: trigger and office.pay("stall", "agency", 3000))
+
+
+@case
+def compensation_pays_a_stolen_phone_whose_closing_waits(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The phone of a stall that is due compensation is ordered closed, with the trigger while the ledger is away."""
+    with Programme(binary) as office:
+        owe_compensation(office)
+        if trigger:
+            office.stop("ledger")
+            done(office, "POST closings", {"account": office.address("stall"), "heir": office.address("spare")})
+            early = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status != 503)
+            if early.code() != "closing-waits":
+                return False, f"before the closing, compensation gets {early}"
+            office.start("ledger")
+        close(office, "stall", "spare")
+        paid = done(office, "POST compensation", {}).json()
+        return paid["payments"] == 1, f"after the closing, compensation gets {paid}"
 
 
 @case

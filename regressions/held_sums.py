@@ -205,6 +205,21 @@ def round_pays_a_stolen_phone_whose_closing_waits(binary: Path, trigger: bool) -
 
 
 @case
+def so_does_it_if_the_agency_is_the_heir(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A closing that is no recall is beyond the day's quota. With the trigger its heir is the agency."""
+    with Programme(binary) as office:
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "0")
+        stolen, new = office.enrol("stolen"), office.enrol("new")
+        known_at_agency(office, "stolen", "new")
+        order = {"account": stolen, "heir": office.address("agency") if trigger else new}
+        need(lambda: done(office, "POST closings", order).json()["state"] == "over-quota", "the ledger's answer")
+        file = f"address,cents\n{stolen},5000\n".encode()
+        held = [it["code"] for it in done(office, "POST grants/check?programme=June", file).json()["faults"]]
+        return bool(held), f"the dry run holds {held}"
+
+
+@case
 def cash_out_with_no_bank_account_is_paid_once(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Two households with no bank account cash out. One then gives an account, and the other's sum is retired and
     granted back. The agency's node restarts after each step, with the trigger on an empty disk."""

@@ -19,6 +19,8 @@ struct Agency {
     /// Each account that it has ordered closed, and the heir.
     ordered: Vec<(usize, usize)>,
     twins: BTreeMap<Address, Vec<Address>>,
+    /// All the reasons of the last row that was held back.
+    reasons: Vec<Fault>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -37,6 +39,7 @@ impl Agency {
             first_seq: town.heads[0].seq + 1,
             ordered: Vec::new(),
             twins: BTreeMap::new(),
+            reasons: Vec::new(),
             town,
         }
     }
@@ -84,7 +87,10 @@ impl Agency {
             match outcome {
                 Outcome::Paid(_) => run.paid.push(row.line),
                 Outcome::Fault(fault) => run.faults.push((row.line, fault)),
-                Outcome::HeldBack(reasons) => run.faults.push((row.line, reasons[0])),
+                Outcome::HeldBack(reasons) => {
+                    run.faults.push((row.line, reasons[0]));
+                    self.reasons = reasons;
+                }
                 Outcome::Due(order) => {
                     run.due.push(row.line);
                     orders.push(order);
@@ -439,6 +445,18 @@ fn no_other_programme_grants_a_missing_send_again_after_a_lost_disk_or_to_an_hei
     assert_eq!(heirs_run, held);
     assert_eq!(agency.pay(&row, ""), run(&[], &[2], &[]));
     assert_eq!(agency.check("June", &row, "2").0, run(&[2], &[], &[]));
+}
+
+#[test]
+fn a_row_for_a_send_shows_both_earlier_payments() {
+    let mut agency = Agency::new();
+    let send = BlockId { seq: 9, ..agency.town.heads[3] };
+    let (_, orders) = agency.check("Losses", &format!("{{1}},50,{send}"), "");
+    agency.sign_named(&orders[0]);
+    agency.close(1, 2);
+    agency.pay("{2},7,bus", "");
+    agency.check("May", &format!("{{2}},50,{send}"), "");
+    assert_eq!(agency.reasons, [Fault::PaidBefore(7), Fault::PaidBefore(50)]);
 }
 
 /// What is due of a row that an earlier version paid as `00101`, once a person has wrongly created its programme as a new one.

@@ -358,4 +358,23 @@ mod tests {
             assert_eq!(matches!(books.round(1), Err(Error::Damaged)), is_damaged);
         }
     }
+
+    #[test]
+    fn a_damaged_list_of_rounds_does_not_stop_the_search_for_overpayments() {
+        let rows = "INSERT INTO rounds (id, series, programme, file_hash, time, confirmed, row_count, cents)
+                    VALUES (1, zeroblob(24), 'May', x'01', 0, '', 1, 5);
+                    INSERT INTO round_rows VALUES (1, 1, zeroblob(32), 5, hex(zeroblob(60)), NULL)";
+        let folder = tempfile::tempdir().unwrap();
+        let (db, path) = (earlier_books(folder.path(), 4, rows), folder.path().join(FILE));
+        let page = "SELECT pgoffset FROM dbstat WHERE name = 'rounds'";
+        let offset: usize = db.query_row(page, [], |row| row.get(0)).unwrap();
+        drop(db);
+        let mut file = fs::read(&path).unwrap();
+        file[offset] ^= 0x40;
+        fs::write(&path, file).unwrap();
+
+        let books = Books::open(&path).unwrap();
+        assert!(books.grants_for_sends().unwrap().is_empty());
+        assert!(matches!(books.check(), Err(Error::Damaged)));
+    }
 }

@@ -38,7 +38,7 @@ impl Books {
         Ok(grants)
     }
 
-    /// Books that were damaged before their upgrade may lack the index. A round that cannot be read then counts as lost.
+    /// A round that cannot be read counts as lost, and stops no payment. Books that were damaged before their upgrade may lack the index.
     fn rows_for_sends(&self) -> Result<Vec<RowForSend>> {
         let read = |index: &str, condition: &str| {
             let query = format!(
@@ -48,14 +48,14 @@ impl Books {
             self.list(&query, [], |row| RowForSend::try_from(row))
         };
         if self.db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'rows_for_sends'")?.exists([])? {
-            return read("INDEXED BY rows_for_sends", "");
+            match read("INDEXED BY rows_for_sends", "") {
+                Err(Error::Damaged) => {}
+                found => return found,
+            }
         }
         let mut rows = Vec::new();
-        for round in self.list("SELECT id FROM rounds", [], |row| row.get::<_, u64>(0))? {
-            match read("", &format!("AND round = {round}")) {
-                Err(Error::Damaged) => {}
-                found => rows.extend(found?),
-            }
+        for round in none_if_damaged(self.list("SELECT id FROM rounds", [], |row| row.get::<_, u64>(0)))? {
+            rows.extend(none_if_damaged(read("", &format!("AND round = {round}")))?);
         }
         Ok(rows)
     }
@@ -69,5 +69,12 @@ impl Books {
             )?;
         }
         Ok(())
+    }
+}
+
+fn none_if_damaged<T>(found: Result<Vec<T>>) -> Result<Vec<T>> {
+    match found {
+        Err(Error::Damaged) => Ok(Vec::new()),
+        found => found,
     }
 }

@@ -102,9 +102,7 @@ impl Round {
         for row in matching.unpaid {
             let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
             let mut holds = programmes_holds.clone();
-            if !matches!(holds.first(), Some(Fault::PaidBefore(_))) {
-                holds.extend(self.possible_grant_for_send(record, row));
-            }
+            holds.extend(self.possible_grant_for_send(record, row).filter(|hold| !programmes_holds.contains(hold)));
             holds.extend(&accounts_holds);
             match holds.first() {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),

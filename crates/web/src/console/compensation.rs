@@ -11,6 +11,7 @@ use kestrel_agency::{CapSearch, Caps, sure_reserve};
 use kestrel_lattice::{BlockId, BlockStore, Lattice, Verdict};
 use kestrel_node::api::{Problem, await_witness};
 use kestrel_wallet::Refusal;
+use kestrel_wallet::succession::{OrderedClosings, Succession};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -171,12 +172,14 @@ pub(super) async fn pay(
         let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
         let turn = console.handle.with(move |device| {
             may_export(device)?;
+            let closings = device.unconfirmed_closings().collect();
             let lattice = device.agency_record()?.lattice;
             let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, reserve.min(sure_reserve(lattice)));
             if payments == 0 {
                 super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
                 mandate = headers.contains_key(super::shown::HEADER).then(|| Mandate::of(&plan));
             }
+            require_no_stolen_payee(lattice, &closings, &plan)?;
             // Running out half way would favour whoever comes first.
             if plan.is_over_budget() {
                 return Err(refuse("that would take compensation past its budget", "over-budget"));
@@ -198,6 +201,25 @@ pub(super) async fn pay(
         await_witness(saved, last).await;
     }
     Ok(Json(Compensated { payments, saved: console.handle.with(|device| device.unsaved() == 0).await? }))
+}
+
+/// Until a phone has been closed to its replacement, a thief can spend what it gets.
+fn require_no_stolen_payee(
+    lattice: &Lattice<impl BlockStore>,
+    ordered: &OrderedClosings,
+    plan: &Plan,
+) -> Result<(), Problem> {
+    for payee in plan.payees().keys() {
+        if Succession::of(lattice, ordered, payee).heirs
+            != Succession::of(lattice, &OrderedClosings::default(), payee).heirs
+        {
+            let why = format!(
+                "the ledger has yet to close {payee} or its heir, so a thief could spend its share: pay once it is closed"
+            );
+            return Err(refuse(why, "closing-waits"));
+        }
+    }
+    Ok(())
 }
 
 async fn caps(console: &Console) -> Result<Caps, Problem> {

@@ -245,10 +245,14 @@ pub(super) async fn grants_file(
 }
 
 impl Console {
-    /// An old disk lacks closings, and would list a replaced phone as a household.
-    async fn require_current_register(&self) -> Result<(), Problem> {
+    /// An old disk lacks closings, and would take a replaced phone or a stolen kiosk for an open one.
+    pub(super) async fn require_agency_with_closings(&self) -> Result<(), Problem> {
         self.require_agency()?;
-        self.handle.with(|device| super::has_guarded_checkpoint(device)).await??;
+        self.handle.with(|device| super::has_guarded_checkpoint(device)).await?
+    }
+
+    async fn require_current_register(&self) -> Result<(), Problem> {
+        self.require_agency_with_closings().await?;
         self.record_closings().await
     }
 

@@ -52,9 +52,10 @@ pub(super) struct KioskName {
 #[utoipa::path(get, path = "/v1/kiosks", operation_id = "kiosks", responses(
     (status = 200, description = "By name", body = Vec<ListedKiosk>),
     (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec<ListedKiosk>>, Problem> {
-    console.require_agency()?;
+    console.require_agency_with_closings().await?;
     let (kiosks, agency) = (console.office.books(|books, _| books.kiosks()).await?, console.agency);
     let listed = console.handle.with(move |device| {
         let lattice = device.lattice();
@@ -77,12 +78,13 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec
     (status = 200, description = "For the kiosk to take", body = KioskCertificate),
     (status = 403, description = "This is not the agency's node"),
     (status = 422, description = "Nothing was signed: see `code`"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
 ))]
 pub(super) async fn certify(
     State(console): State<Arc<Console>>,
     Json(new): Json<NewKiosk>,
 ) -> Result<Json<KioskCertificate>, Problem> {
-    console.require_agency()?;
+    console.require_agency_with_closings().await?;
     let key = parse_key(&new.key)?;
     let terms = KioskTerms::new(new.quota, minute(), new.days);
     let terms = terms.ok_or_else(|| refuse("give a quota of at least 1, and 1 to 36,500 days", "bad-terms"))?;
@@ -104,6 +106,7 @@ pub(super) async fn certify(
 #[utoipa::path(put, path = "/v1/kiosks/{address}", operation_id = "name_kiosk", responses(
     (status = 200, description = "All the kiosks", body = Vec<ListedKiosk>),
     (status = 422, description = "That is no address, or no name"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
 ))]
 pub(super) async fn name(
     State(console): State<Arc<Console>>,

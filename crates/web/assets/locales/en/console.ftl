@@ -275,6 +275,7 @@ reinstated = These are debts again.
 call-write-off = Make these debts again
 field-still_owed = Still owed, in cents
 compensation-unsaved = All are paid. No other device has them yet, and they go by themselves.
+problem-closing-waits = A payee’s old phone is not closed yet, so a thief could spend its share. Pay once it is closed.
 problem-over-budget = That is now over the budget. Check it again.
 problem-not-a-debt = One of those is not a rejected payment of a closed account.
 

@@ -275,6 +275,7 @@ reinstated = Ce sont de nouveau des dettes.
 call-write-off = Rétablir ces dettes
 field-still_owed = Reste dû, en centimes
 compensation-unsaved = Tout est payé. Aucun autre appareil n’a encore ces paiements, qui partiront tout seuls.
+problem-closing-waits = L’ancien téléphone d’un bénéficiaire n’est pas encore fermé ; un voleur pourrait dépenser sa part. Payez une fois qu’il est fermé.
 problem-over-budget = Cela dépasse maintenant le budget. Revérifiez.
 problem-not-a-debt = L’un d’eux n’est pas un paiement rejeté d’un compte fermé.
 
