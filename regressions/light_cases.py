@@ -17,6 +17,15 @@ def spend_in_town(mesh, cheat, gateway):
     mesh.pass_hours(0.1)
 
 
+def replay_to(mesh, stall):
+    """His old disk signs before its link is up, since it would refuse once it had heard of his newer leaf."""
+    (old_copy,) = mesh["t'"]
+    status, answer = old_copy.order(stall, 5000, "replay", until=(202,))
+    assert status == 202, f"the old disk did not sign: {status} {answer}"
+    mesh.heal("t'-s")
+    return old_copy.pay(stall, 5000, "replay")
+
+
 def is_accepted(entry):
     return entry.get("advice") == "accept"
 
@@ -27,7 +36,7 @@ def stale_kiosk_passes_a_replay_that_the_stall_would_catch_alone(binary, trigger
     newer leaf. Back in her cut-off village, he pays her 50.00 from a copy of his old disk. With the trigger, the
     village's kiosk, whose state is older than that leaf, is in her reach."""
     with running(binary, "F-G s-F s-G t-G t-s t'-G t'-s", grants={"t": 5000}) as mesh:
-        gateway, stall, cheat, old_copy = mesh["G s t t'"]
+        gateway, stall, cheat = mesh["G s t"]
         mesh.cut("F-G s-F t-s t'-G t'-s")
         mesh.pass_hours(0.1)
         spend_in_town(mesh, cheat, gateway)
@@ -40,8 +49,7 @@ def stale_kiosk_passes_a_replay_that_the_stall_would_catch_alone(binary, trigger
             mesh.heal("s-F")
             need(lambda: stall.call("wallet")["light"]["certified_node_in_reach"], "kiosk in reach")
         time.sleep(10)
-        mesh.heal("t'-s")
-        replay = old_copy.pay(stall, 5000)
+        replay = replay_to(mesh, stall)
         entry = stall.advice(replay)
         mesh.heal("F-G s-F")
         end = stall.see_final(replay)
@@ -52,7 +60,7 @@ def stale_kiosk_passes_a_replay_that_the_stall_would_catch_alone(binary, trigger
 
 def replay_that_the_kiosk_warns_of(mesh):
     """Returns the cheat's payment from his old disk, and the stall's entry for it."""
-    gateway, stall, villager, cheat, old_copy = mesh["G s b t t'"]
+    gateway, stall, villager, cheat = mesh["G s b t"]
     spend_in_town(mesh, cheat, gateway)
     mesh.heal("t-b")
     villager.advice(cheat.pay(villager, 10))
@@ -60,8 +68,7 @@ def replay_that_the_kiosk_warns_of(mesh):
     mesh.pass_hours(1)
     mesh.heal("b-F")
     time.sleep(15)
-    mesh.heal("t'-s")
-    replay = old_copy.pay(stall, 5000)
+    replay = replay_to(mesh, stall)
     before = stall.advice(replay)
     assert before.get("check") == "failed", f"the kiosk gave no warning: {told(before)}"
     return replay, before
