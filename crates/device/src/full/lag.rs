@@ -171,7 +171,9 @@ impl<D: Disk> Full<D> {
         }
         let has_caught_up = (has_bundle || has_newest_checkpoint) && !is_merging && !is_overdue;
         // With the ledger in reach, the next session may be left to the feed, and a sale waits for finality in any case.
-        let lacks_backlog = || self.sessions.has_postponed_backlog() || self.lattice.surely_lacks_backlog();
+        // A bundle is not held to the count, since a small rest comes in a session that would never end the dispute.
+        let lacks_backlog =
+            || self.sessions.has_postponed_backlog() || !has_bundle && self.lattice.surely_lacks_backlog();
         if has_caught_up && (is_connected || !lacks_backlog()) {
             self.lattice.forget_backlog();
         }

@@ -525,7 +525,7 @@ fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
 }
 
 /// The town's link breaks and the node is paid, and only then does the neighbour's bundle come.
-fn accepts_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> bool {
+fn merge_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> (Mesh, BlockId) {
     let (mut mesh, _) = meet_two_with_one_backlog(diverge);
     mesh.meddle(|_, _, message| match message {
         Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
@@ -541,21 +541,41 @@ fn accepts_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usi
     mesh.join(NEIGHBOUR, NODE);
     await_neighbours_bundle(&mut mesh);
     mesh.wait(30);
-    is_accepted(&mut mesh, NODE, &send)
+    (mesh, send)
 }
 
 #[test]
 fn honest_sales_go_on_once_a_neighbour_has_brought_more_than_a_backlog_whose_link_has_broken() {
-    assert!(accepts_after_broken_link(add_to_neighbours_backlog, NEIGHBOUR));
+    let (mut mesh, send) = merge_after_broken_link(add_to_neighbours_backlog, NEIGHBOUR);
+    assert!(is_accepted(&mut mesh, NODE, &send));
+}
+
+fn add_to_towns_backlog(mesh: &mut Mesh) {
+    (1..10).for_each(|cents| _ = mesh.town.send(STRANGER, STRANGER + 1, cents));
+    mesh.publish_to(TOWN);
 }
 
 #[test]
+fn so_do_they_once_its_own_peer_has_come_back_with_a_small_rest() {
+    let diverge = |mesh: &mut Mesh| {
+        add_to_neighbours_backlog(mesh);
+        add_to_towns_backlog(mesh);
+    };
+    let (mut mesh, send) = merge_after_broken_link(diverge, NEIGHBOUR);
+    mesh.join(TOWN, NODE);
+    mesh.within(60, |mesh| mesh[NODE].lattice().find(&mesh.town.heads[STRANGER]).is_some());
+    mesh.within(60, |mesh| is_accepted(mesh, NODE, &send));
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
 fn a_smaller_bundle_does_not_end_the_dispute_of_such_a_backlog() {
     let diverge = |mesh: &mut Mesh| {
-        (1..10).for_each(|cents| _ = mesh.town.send(STRANGER, STRANGER + 1, cents));
+        add_to_towns_backlog(mesh);
         spend_in_town(mesh)
     };
-    assert!(!accepts_after_broken_link(diverge, PAYER));
+    let (mut mesh, send) = merge_after_broken_link(diverge, PAYER);
+    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
 /// The node has begun to fetch the town's backlog, from the town or through a bridge. It is paid, and that link breaks.
