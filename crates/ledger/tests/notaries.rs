@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::testing::{Notaries, first_roster, roster};
-use kestrel_ledger::{Database, Roster, Rosters, Settlement, State};
+use kestrel_ledger::testing::{MemoryDisk, Notaries, first_roster, roster};
+use kestrel_ledger::{Database, Notary, Roster, Rosters, Settlement, State};
 
 use crate::rig::{Economy, Place, Process, SETTINGS, in_memory};
 
@@ -283,5 +283,30 @@ fn a_ledger_that_loses_power_in_any_round_of_a_change_needs_only_the_notaries_th
         if is_over {
             return assert_eq!(listed, NEW);
         }
+    }
+}
+
+#[test]
+fn an_idle_ledger_fills_notaries_however_distant() {
+    for round_trip in [100, 600, 3000].map(Duration::from_millis) {
+        let mut database = empty_database();
+        let (economy, _) = settled_ledger(&mut database);
+        let (fixture, roster) = (&economy.fixture, first_roster(&economy.fixture));
+        let Process { mut settlement, mut lattice, mut now, .. } = start(&economy, Notaries::new(fixture), &[&roster]);
+        let mut notaries = FIRST.map(|_| Notary::open(&fixture.network, MemoryDisk::default()).unwrap());
+        roster.members().for_each(|member| settlement.notaries().link_up(member));
+        for _ in 0..100 {
+            let requests = settlement.notaries().poll(now);
+            while let Some(request) = settlement.prepare(&lattice, now, false) {
+                settlement.release(&mut lattice, request.run(&mut database)).unwrap();
+            }
+            now += round_trip;
+            for (member, request) in requests {
+                let notary = &mut notaries[usize::from(member.address.0[0])];
+                settlement.notaries().hear(&member, notary.handle(&fixture.ledger.public(), request).unwrap(), now);
+            }
+        }
+        let held = Vec::from_iter(settlement.report().notaries.iter().map(|it| (it.checkpoint, it.missing_entries)));
+        assert_eq!(held, [(Some(database.tip().unwrap().number), Some(0)); 4], "behind {round_trip:?}");
     }
 }

@@ -108,7 +108,9 @@ impl Contact {
 
     /// The numbers of the entries that should be read from the database for it.
     pub fn wanted_backfill(&self, tip: u64, now: Duration) -> Option<Range<u64>> {
-        if self.is_awaiting_answer || self.has_backfill() || now < self.backfill_paused_until {
+        // A distant notary is asked for its next report as soon as it answers, so it is never without an open request.
+        let is_busy = self.open_request().is_some_and(|request| request.need != Need::Report);
+        if is_busy || self.has_backfill() || now < self.backfill_paused_until {
             return None;
         }
         let gap = self.heard.as_ref()?.last_gap.clone();
