@@ -16,3 +16,13 @@ The hour could be kept to forks that are undecided, which would spare her later 
 
 **Tests.** `a_victim_who_has_not_heard_that_she_is_repaid…`, and `regressions/forced_victims.py`. `nor_has_an_owner_who_has_not_heard…` is expected to fail.
 The simulation's check now also fails if an account that is only short is forced after the hour.
+
+## Her own top-up gave her the hour
+**Found by** that regression case, which failed once on a very busy machine. The run was not kept, so its cause was deduced, and then shown on virtual time.
+
+**Cause.** When she hears that she is repaid, her wallet tops up her short send. That top-up waits behind her waiting purchase, and so counted as a repayment that lacks money.
+If it reached the ledger a checkpoint before the neighbour's send, she had the cheat's hour, which was already over.
+
+**Fix.** A waiting top-up of a final short send counts as that short send does. The simulation's check says the same. The cost is the one above.
+
+**Test.** `nor_has_she_once_her_top_up_waits_behind_her_purchase`.

@@ -176,9 +176,10 @@ impl Deadline {
 
 /// A fork alone does not shorten an owner's wait for her money. Arrears, a second receive and a closing do.
 /// Short sends do not: a victim's fall due once she has been repaid, which she cannot know while she is cut off.
+/// Once she does know, her top-up waits behind the very send that the hour would force.
 fn has_cheats_hour<S: BlockStore>(flags: &Flags<S>, account: Acct) -> bool {
     let has_unread_losers = flags.lattice().losers_of(account) > MOST_LOSERS;
-    flags.of(account) > Some(Flag::Conflict) && (has_unread_losers || !flags.is_only_short(account))
+    flags.of(account) > Some(Flag::Conflict) && (has_unread_losers || !flags.is_only_short_or_topping_up(account))
 }
 
 fn unanchored_fork_winners<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {

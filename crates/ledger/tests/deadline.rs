@@ -435,9 +435,8 @@ impl Victim {
     }
 }
 
-#[test]
-fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
-    let mut case = Victim::new();
+/// Account 1 has spent a cheat's money, and the cheat has repaid her. Returns the agency's head, her short send and his repayment.
+fn repay_a_victim(case: &mut Victim) -> [BlockId; 3] {
     let [grant, winner, loser] = case.spend_twice(Victim::CHEAT, 1);
     let bounced = case.spend(loser);
     case.wait(5);
@@ -446,8 +445,37 @@ fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
     let repayment = debt.repayment(lattice, debt.cents.try_into().unwrap(), 0);
     let grant = case.add(0, grant, case.pay(Victim::CHEAT, 1));
     let claim = case.add(Victim::CHEAT, winner, Body::Receive { source: grant });
-    case.add(Victim::CHEAT, claim, repayment);
+    [grant, bounced, case.add(Victim::CHEAT, claim, repayment)]
+}
+
+#[test]
+fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
+    let mut case = Victim::new();
+    let [grant, bounced, _] = repay_a_victim(&mut case);
     assert!(case.waits_for_honest_money(grant, bounced));
+}
+
+#[test]
+fn nor_has_she_once_her_top_up_waits_behind_her_purchase() {
+    let mut case = Victim::new();
+    let [grant, bounced, repayment] = repay_a_victim(&mut case);
+    let claim = case.add(1, bounced, Body::Receive { source: case.id(grant, &case.pay(1, 20)) });
+    let purchase = case.add(1, claim, case.pay(4, 20));
+    case.wait(300);
+    let lattice = &case.process.lattice;
+    let debt = debts::Debts::new(lattice).due_short(lattice.account(&bounced.account).unwrap()).pop().unwrap();
+    let top_up = debt.repayment(lattice, debt.cents.try_into().unwrap(), 0);
+    let claim = case.add(1, purchase, Body::Receive { source: repayment });
+    let top_up = case.add(1, claim, top_up);
+    case.wait(300);
+    assert!(!case.is_final(&purchase), "an honest send is forced");
+
+    case.add(0, grant, case.pay(1, 20));
+    case.wait(5);
+    let lattice = &case.process.lattice;
+    for send in [purchase, top_up] {
+        assert!(case.is_final(&send) && lattice.status(lattice.find(&send).unwrap()).verdict == Verdict::Applied);
+    }
 }
 
 #[test]

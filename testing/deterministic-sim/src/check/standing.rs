@@ -65,8 +65,16 @@ impl Oracle {
         for (&address, held) in &blocks {
             let account = lattice.account(&address).expect("it has blocks");
             let is_in_arrears = views.iter().any(|debts| debts.is_in_arrears(account));
+            let is_waiting_top_up = |send| {
+                let Body::Send { purpose: Some(purpose), .. } = lattice.block(send).body else { return false };
+                let Purpose::Repays { send: named, .. } = *purpose else { return false };
+                held.get(&lattice.id(send)) == Some(&Verdict::Waiting)
+                    && held.get(&named) == Some(&Verdict::Unfunded)
+                    && named.seq < lattice.anchored(account)
+            };
             let owes_beyond_short_sends = |debts: &Debts<_>| {
-                let short = [debts.due_short(account), debts.inherited(account)].concat();
+                let mut short = [debts.due_short(account), debts.inherited(account)].concat();
+                short.extend(debts.stuck(account).into_iter().filter(|debt| is_waiting_top_up(debt.send)));
                 let cents: u128 = short.iter().map(|debt| u128::from(debt.cents)).sum();
                 debts.is_in_arrears(account) && (cents == 0 || cents != u128::from(debts.arrears(account)))
             };
