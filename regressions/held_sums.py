@@ -162,6 +162,19 @@ def settled_overpayment_still_holds_a_row(binary: Path, trigger: bool) -> tuple[
 
 
 @case
+def overpayment_is_asked_for_twice(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A row is lowered by what was overpaid, and confirmed. With the trigger it is also held as `paid-before`."""
+    with Programme(binary) as office:
+        grant_a_missing_send(office, arrives=True)
+        stall = office.address("stall")
+        lowered = f"address,cents,reference\n{stall},3000,more\n"
+        office.grants(lowered, "May food" if trigger else "June", "--pay", "--confirm", "2").check_returncode()
+        file = f"address,cents\n{stall},5000\n".encode()
+        faults = done(office, "POST grants/check?programme=Winter", file).json()["faults"]
+        return not faults, f"the next round says {faults}"
+
+
+@case
 def confirmed_row_skips_a_hold_that_was_not_shown(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A file has a closed phone and its heir. With the trigger the books have lost the programme's first round, and a
     person confirms each row that the dry run holds for that alone. The household must be paid once."""
