@@ -26,3 +26,6 @@ If it reached the ledger a checkpoint before the neighbour's send, she had the c
 **Fix.** A waiting top-up of a final short send counts as that short send does. The simulation's check says the same. The cost is the one above.
 
 **Test.** `nor_has_she_once_her_top_up_waits_behind_her_purchase`.
+
+An independent test of this fix showed both that cause and the cure on real processes. It also found that an heir who tops up her old phone's short send still got the hour, since only her own sends counted.
+Those of the accounts that are closed to her now count too (`nor_has_her_new_phone_once_it_tops_up…`).

@@ -479,6 +479,33 @@ fn nor_has_she_once_her_top_up_waits_behind_her_purchase() {
 }
 
 #[test]
+fn nor_has_her_new_phone_once_it_tops_up_what_it_has_inherited() {
+    const HEIR: u64 = 3;
+    let mut case = Victim::new();
+    let [grant, bounced, _] = repay_a_victim(&mut case);
+    let (fixture, heir) = (&case.economy.fixture, case.economy.fixture.address(HEIR));
+    let order = ClosingOrder::sign(&fixture.network, &fixture.key(0), bounced.account, heir, 1000);
+    let terms = ClosingTerms { given: 1, uncollected: None };
+    let order = ClosingInstruction::sign(&fixture.network, &fixture.key(0), bounced.account, order, terms);
+    case.process.settlement.hear_closing_orders([order], 30_000_000);
+    let claim = case.add(HEIR, case.open(HEIR), Body::Receive { source: case.id(grant, &case.pay(HEIR, 20)) });
+    let purchase = case.add(HEIR, claim, case.pay(4, 20));
+    case.wait(300);
+    assert!(!case.is_final(&purchase));
+    let lattice = &case.process.lattice;
+    let debt = debts::Debts::new(lattice).inherited(lattice.account(&heir).unwrap()).pop().unwrap();
+    let top_up = debt.repayment(lattice, debt.cents.try_into().unwrap(), 0);
+    case.add(HEIR, purchase, top_up);
+    case.wait(300);
+    assert!(!case.is_final(&purchase), "an honest send is forced");
+
+    case.add(0, grant, case.pay(HEIR, 20));
+    case.wait(5);
+    let lattice = &case.process.lattice;
+    assert!(case.is_final(&purchase) && lattice.status(lattice.find(&purchase).unwrap()).verdict == Verdict::Applied);
+}
+
+#[test]
 fn a_short_send_does_not_spare_a_cheat_whose_second_receive_has_lost() {
     let mut case = Victim::new();
     let open = case.open(Victim::CHEAT);

@@ -94,16 +94,16 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         self.owes_only(account, |debts| debts.due_short(account))
     }
 
-    /// The same, or by top-ups of those that wait, as every send does behind a waiting one.
+    /// The same, or by top-ups of those or of inherited ones that wait, as every send does behind a waiting one.
     pub fn is_only_short_or_topping_up(&self, account: Acct) -> bool {
         let lattice = self.lattice;
         let is_waiting_top_up = |debt: &Debt| {
             let Body::Send { purpose: Some(purpose), .. } = lattice.block(debt.send).body else { return false };
             let Purpose::Repays { send, .. } = *purpose else { return false };
+            let is_hers = |payer| payer == account || self.debts.heirs(payer).last() == Some(&account);
             let is_final_and_short = |at| lattice.is_anchored(at) && lattice.status(at).verdict == Verdict::Unfunded;
             lattice.status(debt.send).verdict == Verdict::Waiting
-                && send.account == lattice.address(account)
-                && lattice.find(&send).is_some_and(is_final_and_short)
+                && lattice.find(&send).is_some_and(|at| is_final_and_short(at) && is_hers(lattice.fields(at).account))
         };
         self.owes_only(account, |debts| {
             debts.stuck(account).into_iter().filter(is_waiting_top_up).chain(debts.due_short(account)).collect()

@@ -68,9 +68,11 @@ impl Oracle {
             let is_waiting_top_up = |send| {
                 let Body::Send { purpose: Some(purpose), .. } = lattice.block(send).body else { return false };
                 let Purpose::Repays { send: named, .. } = *purpose else { return false };
+                let Some(payer) = lattice.account(&named.account) else { return false };
                 held.get(&lattice.id(send)) == Some(&Verdict::Waiting)
-                    && held.get(&named) == Some(&Verdict::Unfunded)
-                    && named.seq < lattice.anchored(account)
+                    && (payer == account || views[0].predecessors(account).contains(&payer))
+                    && blocks.get(&named.account).and_then(|it| it.get(&named)) == Some(&Verdict::Unfunded)
+                    && named.seq < lattice.anchored(payer)
             };
             let owes_beyond_short_sends = |debts: &Debts<_>| {
                 let mut short = [debts.due_short(account), debts.inherited(account)].concat();
