@@ -413,6 +413,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Two purchases at one price in one minute can be one block](two-orders-one-block.md) |
 | | [A reinstated loss could go on counting after it was repaid](reinstated-loss-and-a-late-statement.md) |
 | | [A test's cheat could hear of his own spending before he signed](replay-that-was-not-signed.md) |
+| | [The promises after the round's last fixes](promise-check-15.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |

@@ -253,6 +253,42 @@ def compensation_pays_a_stolen_phone_whose_closing_waits(binary: Path, trigger: 
         return paid["payments"] == 1, f"after the closing, compensation gets {paid}"
 
 
+def order_closing(office: Programme, account: str, heir: str) -> str:
+    answer = done(office, "POST closings", {"account": office.address(account), "heir": office.address(heir)})
+    return str(answer.json()["state"])
+
+
+@case
+def compensation_pays_a_phone_whose_closing_to_the_agency_waits(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall's stolen phone is ordered closed beyond the day's quota. With the trigger its heir is the agency."""
+    with Programme(binary) as office:
+        owe_compensation(office)
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "1")
+        need(lambda: order_closing(office, "stall", "agency" if trigger else "spare") == "over-quota", "refusal")
+        paid = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status != 503)
+        return paid.code() == "closing-waits", f"compensation gets {paid}"
+
+
+@case
+def lapsed_order_stops_compensation(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall is ordered closed to a new phone, with no uplink. With the trigger that phone is ordered closed too.
+
+    The stall's order lapses only if the ledger carries out the other first, which it does in some runs.
+    """
+    with Programme(binary) as office:
+        owe_compensation(office)
+        office.stop("ledger")
+        if trigger:
+            order_closing(office, "other", "spare")
+        order_closing(office, "stall", "other")
+        office.start("ledger")
+        closing = f"closings/{office.address('stall')}"
+        need(lambda: office.get("agency", closing).get("state") in ("closed", "lapsed"), "end of the order")
+        paid = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status == 200, 60)
+        return paid.status == 200, f"compensation gets {paid}"
+
+
 @case
 def registers_file_is_made_from_rotten_books(binary: Path, trigger: bool) -> tuple[bool, str]:
     """With the trigger one bit of a household's members flips, so that two are six."""
