@@ -414,6 +414,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A reinstated loss could go on counting after it was repaid](reinstated-loss-and-a-late-statement.md) |
 | | [A test's cheat could hear of his own spending before he signed](replay-that-was-not-signed.md) |
 | | [The promises after the round's last fixes](promise-check-15.md) |
+| | [Two tests failed by chance](walkers-first-sample.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
 | | [The first run had dead ends](first-run-dead-ends.md) |

@@ -29,3 +29,7 @@ If it reached the ledger a checkpoint before the neighbour's send, she had the c
 
 An independent test of this fix showed both that cause and the cure on real processes. It also found that an heir who tops up her old phone's short send still got the hour, since only her own sends counted.
 Those of the accounts that are closed to her now count too (`nor_has_her_new_phone_once_it_tops_up…`).
+
+## What is still open
+Another independent test found that an heir who confirms a purchase that the closing has rejected gets the hour too, if that repayment waits behind an honest send. The send that it names is lost and not short, so it is not spared.
+Her honest purchase was forced in five runs of five. Sparing such repayments too was not tried, and CI has no test of it.

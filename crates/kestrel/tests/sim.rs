@@ -105,7 +105,9 @@ fn a_walker_carries_payments_and_checkpoints_both_ways() {
         assert!(window.contains(&when), "{what} at {when}, not in {window:?}: {printed}");
     }
     // The first sample from the gateway's village had to wait for the walker's return.
-    assert!((25.0..).contains(&report["spread_worst_s"].as_f64().unwrap()), "{printed}");
+    let samples = history.iter().filter(|entry| entry["event"] == "sample" && is_on(entry, near));
+    let wait = returns - samples.map(|entry| entry["due"].as_f64().unwrap()).fold(f64::INFINITY, f64::min);
+    assert!(wait > 0.0 && report["spread_worst_s"].as_f64().unwrap() >= wait, "it waited {wait} s: {printed}");
 }
 
 #[test]
