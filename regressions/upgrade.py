@@ -183,7 +183,8 @@ def lost_disk_of_a_mirrored_ledger_writes_off_a_new_debt(binary, trigger):
 
 def follow_changelog(mesh, unpaid_losses):
     """Runs the commands of the upgrade's first steps. Returns what each printed, by its first word."""
-    steps = (HERE.parent / "CHANGELOG.md").read_text().split("### Upgrade steps for operators\n")[1].split("\n\n")[0]
+    release = (HERE.parent / "CHANGELOG.md").read_text().split("## 0.2.0\n")[1]
+    steps = release.split("### Upgrade steps for operators\n")[1].split("\n\n")[0]
     places = {"relief/ledger": mesh.nodes["L"].data, "relief/agency": mesh.nodes["A"].data}
     printed = {}
     for step in steps.splitlines():
