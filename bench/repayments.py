@@ -12,19 +12,19 @@ Terms = tuple[str, str, int]
 
 
 class Repayment(NamedTuple):
-    """The send that a repayment names, and the amount of the original order. For a discharge that is 0."""
+    """The send that a repayment names, and the amount of the original order. For a discharge or a waiver that is 0."""
 
     send: str
     face: int
 
 
 def read(lines: Iterable[str]) -> dict[str, Repayment]:
-    """The repayments and the discharges in a dump, by id. No client orders either."""
+    """The repayments, discharges and waivers in a dump, by id. No client orders any."""
     found = {}
     for row in csv.DictReader(lines):
         if row.get("repays"):
             found[row["id"]] = Repayment(row["repays"], int(row["face"]))
-        elif (row.get("name") or "").startswith("discharge:"):
+        elif (row.get("name") or "").startswith(("discharge:", "waiver:")):
             found[row["id"]] = Repayment(row["name"].split(":")[1], 0)
     return found
 
@@ -74,6 +74,8 @@ def for_strangers(
     heirs = {block.account: block.to for block in blocks.values() if block.kind == "close" and block.anchored}
     for send in blocks.values():
         if send.id not in repayments or send.account in cheats or repayments[send.id].send.startswith(send.account):
+            continue
+        if is_discharge(send.id, repayments):
             continue
         named = blocks.get(repayments[send.id].send)
         if not named or named.kind != "send":

@@ -105,8 +105,8 @@ impl Plan {
                 if let Ok(amount) = Amount::try_from(cents)
                     && can_be_paid(lattice, &lattice.address(to))
                 {
-                    let purpose = Some(Box::new(Purpose::Name(forfeit_name(lattice.network(), &forfeit.send))));
-                    plan.payments.push(Body::Send { to: lattice.address(to), amount, minute: MINUTE, purpose });
+                    let name = Purpose::Name(forfeit_name(lattice.network(), &forfeit.send));
+                    plan.payments.push(Body::send(lattice.address(to), amount, MINUTE).with_purpose(name));
                     plan.forfeits += cents;
                 }
             }
@@ -206,7 +206,7 @@ impl Estate {
         let amount = Amount::try_from(debt.cents).ok()?;
         let Some(heir) = self.other_heir else { return Some(debt.repayment(lattice, amount, MINUTE)) };
         let name = Purpose::Name(reimbursement_name(lattice.network(), &lattice.id(debt.send)));
-        Some(Body::Send { to: lattice.address(heir), amount, minute: MINUTE, purpose: Some(Box::new(name)) })
+        Some(Body::send(lattice.address(heir), amount, MINUTE).with_purpose(name))
     }
 
     /// Each payee's share, and then the rest of the approved debts. An heir gets the whole of each in one payment.

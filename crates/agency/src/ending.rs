@@ -72,7 +72,7 @@ pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<A
 /// The agency's other sends are compensation, which is the payee's own money and has no date.
 fn is_grant(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
     match lattice.purpose(send) {
-        None => true,
+        None | Some(Purpose::Refunds(_)) => true,
         Some(Purpose::Name(name)) => Kind::Programme.includes(&PaymentName::from(name).series),
         Some(_) => false,
     }

@@ -102,10 +102,12 @@ impl PaymentTable {
             _ if matches!(block.body, Body::Mint { .. }) => "mint",
             (Some(Purpose::Repays { .. }), _) => "repayment",
             (Some(Purpose::Discharges(_)), _) => "discharge",
+            (Some(Purpose::Waives(_)), _) => "waiver",
+            (Some(Purpose::Returns(_)), _) => "return",
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
             (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",
-            (Some(_), _) => "reimbursement",
+            (Some(Purpose::Name(_)), _) => "reimbursement",
             _ if payee == self.agency => "to-agency",
             _ => "payment",
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kestrel_lattice::{Address, BlockStore, Lattice};
+use kestrel_lattice::{Address, BlockStore, Lattice, Purpose};
 use kestrel_wallet::names::{AgencyPayment, Series};
 
 use crate::PaidGrant;
@@ -46,7 +46,7 @@ impl Statement {
             self.has_names |= series.is_some();
             let is_grant = match &series {
                 Some(series) => Kind::Programme.includes(series),
-                None => !self.has_names && lattice.purpose(at).is_none(),
+                None => !self.has_names && Purpose::is_ordinary(lattice.purpose(at)),
             };
             if is_grant && payment.minute.is_some_and(|minute| self.period.contains(&(u64::from(minute) * 60))) {
                 let (payee, grant) = (lattice.address(payment.to), PaidGrant::of(lattice, &payment));

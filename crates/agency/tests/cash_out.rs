@@ -14,7 +14,7 @@ use kestrel_wallet::names::{NameIndex, NamedOrder};
 
 fn sign(town: &mut Town, NamedOrder { name, order }: NamedOrder) -> BlockId {
     let purpose = Some(Box::new(Purpose::Name(name.into())));
-    town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: order.minute, purpose })
+    town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: order.minute, purpose, tag: None, due: None })
 }
 
 fn retire(town: &mut Town, redemption: &Redemption, tag: u32) -> BlockId {

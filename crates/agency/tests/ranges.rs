@@ -42,7 +42,7 @@ fn finding(failure: Failure) -> Finding {
 fn retire(town: &mut Town, redemption: &Redemption) {
     let NamedOrder { name, order } = redemption.retirement(&town.fixture.network, 1, 0);
     let purpose = Some(Box::new(Purpose::Name(name.into())));
-    town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: 0, purpose });
+    town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: 0, purpose, tag: None, due: None });
 }
 
 /// Overdrafts, forks, false and repeated claims, and accounts that are anchored before their payers. At the end all is anchored.

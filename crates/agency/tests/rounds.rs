@@ -162,7 +162,14 @@ fn empty_log(town: &Town) -> Owner {
 }
 
 fn body(NamedOrder { name, order }: &NamedOrder) -> Body {
-    Body::Send { to: order.to, amount: order.amount, minute: 0, purpose: Some(Box::new(Purpose::Name((*name).into()))) }
+    Body::Send {
+        to: order.to,
+        amount: order.amount,
+        minute: 0,
+        purpose: Some(Box::new(Purpose::Name((*name).into()))),
+        tag: None,
+        due: None,
+    }
 }
 
 fn run(due: &[u64], paid: &[u64], faults: &[(u64, Fault)]) -> Run {

@@ -151,7 +151,7 @@ fn a_late_send_that_the_agency_approves_is_paid_once_whenever_the_heir_answers()
         let (to, amount) = (mesh.address(HEIR), 700.try_into().unwrap());
         let purpose = Some(Box::new(Purpose::Name(reimbursement_name(&mesh.town.fixture.network, &late))));
         mesh.town.sign(0, Body::Mint { amount, purpose: None });
-        mesh.town.sign(0, Body::Send { to, amount, minute: 0, purpose });
+        mesh.town.sign(0, Body::Send { to, amount, minute: 0, purpose, tag: None, due: None });
         mesh.publish_to(GATEWAY);
         mesh.wait(20);
         mesh.publish_to(LEDGER);

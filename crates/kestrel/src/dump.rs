@@ -126,7 +126,10 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
-    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name")?;
+    writeln!(
+        out,
+        "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name,tag,due"
+    )?;
     for Row { id, block, anchor, judgement: Judgement { verdict, is_final, moved }, forfeited } in rows {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
@@ -140,7 +143,12 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
             Some(Purpose::Repays { send, face }) => format!("{},{},", text(Some(send)), face.cents()),
             Some(Purpose::Name(name)) => format!(",,{name}"),
             Some(Purpose::Discharges(it)) => format!(",,discharge:{}:{}", text(Some(it.loser)), it.retry),
+            Some(Purpose::Waives(loser)) => format!(",,waiver:{}", text(Some(loser))),
+            Some(Purpose::Refunds(sale)) => format!(",,refund:{}", text(Some(sale))),
+            Some(Purpose::Returns(send)) => format!(",,return:{}", text(Some(send))),
         };
+        let [tag, due] = [block.body.tag().map(u32::from), block.body.due()]
+            .map(|field| field.map_or(String::new(), |it| it.to_string()));
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
         let (account, seq, is_final) = (name(block.account), block.seq, u8::from(is_final));
@@ -148,7 +156,7 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
         writeln!(
             out,
             "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved},\
-             {forfeited},{purpose}"
+             {forfeited},{purpose},{tag},{due}"
         )?;
     }
     Ok(out.flush()?)

@@ -40,6 +40,10 @@ pub enum Body {
         minute: u32,
         /// What it is for. An ordinary payment does not say.
         purpose: Option<Box<Purpose>>,
+        /// Sixteen bits of its order's key, so that another order with the same payee and amount is another block.
+        tag: Option<u16>,
+        /// When a grant that is paid ahead falls due, in minutes since 1970. The rule never uses it.
+        due: Option<u32>,
     },
     /// Claims a payment.
     Receive {
@@ -64,6 +68,19 @@ pub enum Purpose {
     Name(Hash),
     /// It is a send to its own account, and is signed only to say this.
     Discharges(Discharge),
+    /// Like a discharge it is no payment. The payee of this lost send says that its payer does not owe it.
+    Waives(BlockId),
+    /// It gives back the price of this sale. In all else it is an ordinary payment.
+    Refunds(BlockId),
+    /// It gives the agency back what this send has brought since the agency made it good.
+    Returns(BlockId),
+}
+
+impl Purpose {
+    /// Whether a send with this purpose, or with none, is a payment that its payer ordered.
+    pub fn is_ordinary(purpose: Option<Self>) -> bool {
+        matches!(purpose, None | Some(Self::Refunds(_)))
+    }
 }
 
 /// A payer's word that a lost send is not owed, because a winner has paid the same order.
@@ -75,18 +92,48 @@ pub struct Discharge {
     pub retry: u32,
 }
 
-/// A [`Body`] as it is stored and sent. Blocks with a purpose are variants of their own, so that the others take no
+/// A [`Body`] as it is stored and sent. Blocks with an optional field are variants of their own, so that the others take no
 /// extra byte, and read the same in every format.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Body")]
 enum EncodedBody {
     Open(Box<Enrolment>),
-    Mint { amount: Amount },
-    Send { to: Address, amount: Amount, minute: u32 },
-    Receive { source: BlockId },
-    MintWithPurpose { amount: Amount, purpose: Box<Purpose> },
-    SendWithPurpose { to: Address, amount: Amount, minute: u32, purpose: Box<Purpose> },
+    Mint {
+        amount: Amount,
+    },
+    Send {
+        to: Address,
+        amount: Amount,
+        minute: u32,
+    },
+    Receive {
+        source: BlockId,
+    },
+    MintWithPurpose {
+        amount: Amount,
+        purpose: Box<Purpose>,
+    },
+    SendWithPurpose {
+        to: Address,
+        amount: Amount,
+        minute: u32,
+        purpose: Box<Purpose>,
+    },
     Close(Box<ClosingOrder>),
+    TaggedSend {
+        to: Address,
+        amount: Amount,
+        minute: u32,
+        tag: [u8; 2],
+    },
+    AnySend {
+        to: Address,
+        amount: Amount,
+        minute: u32,
+        purpose: Option<Box<Purpose>>,
+        tag: Option<u16>,
+        due: Option<u32>,
+    },
 }
 
 impl From<Body> for EncodedBody {
@@ -95,10 +142,12 @@ impl From<Body> for EncodedBody {
             Body::Open(enrolment) => Self::Open(enrolment),
             Body::Mint { amount, purpose: None } => Self::Mint { amount },
             Body::Mint { amount, purpose: Some(purpose) } => Self::MintWithPurpose { amount, purpose },
-            Body::Send { to, amount, minute, purpose: None } => Self::Send { to, amount, minute },
-            Body::Send { to, amount, minute, purpose: Some(purpose) } => {
-                Self::SendWithPurpose { to, amount, minute, purpose }
-            }
+            Body::Send { to, amount, minute, purpose, tag, due } => match (purpose, tag, due) {
+                (None, None, None) => Self::Send { to, amount, minute },
+                (Some(purpose), None, None) => Self::SendWithPurpose { to, amount, minute, purpose },
+                (None, Some(tag), None) => Self::TaggedSend { to, amount, minute, tag: tag.to_le_bytes() },
+                (purpose, tag, due) => Self::AnySend { to, amount, minute, purpose, tag, due },
+            },
             Body::Receive { source } => Self::Receive { source },
             Body::Close(order) => Self::Close(order),
         }
@@ -113,7 +162,13 @@ impl From<EncodedBody> for Body {
             EncodedBody::MintWithPurpose { amount, purpose } => Self::Mint { amount, purpose: Some(purpose) },
             EncodedBody::Send { to, amount, minute } => Self::send(to, amount, minute),
             EncodedBody::SendWithPurpose { to, amount, minute, purpose } => {
-                Self::Send { to, amount, minute, purpose: Some(purpose) }
+                Self::Send { to, amount, minute, purpose: Some(purpose), tag: None, due: None }
+            }
+            EncodedBody::TaggedSend { to, amount, minute, tag } => {
+                Self::send(to, amount, minute).with_tag(Some(u16::from_le_bytes(tag)))
+            }
+            EncodedBody::AnySend { to, amount, minute, purpose, tag, due } => {
+                Self::Send { to, amount, minute, purpose, tag, due }
             }
             EncodedBody::Receive { source } => Self::Receive { source },
             EncodedBody::Close(order) => Self::Close(order),
@@ -124,7 +179,31 @@ impl From<EncodedBody> for Body {
 impl Body {
     /// An ordinary payment.
     pub fn send(to: Address, amount: Amount, minute: u32) -> Self {
-        Self::Send { to, amount, minute, purpose: None }
+        Self::Send { to, amount, minute, purpose: None, tag: None, due: None }
+    }
+
+    /// The same send or mint with this purpose. Any other body stays as it is.
+    pub fn with_purpose(mut self, new: Purpose) -> Self {
+        if let Self::Mint { purpose, .. } | Self::Send { purpose, .. } = &mut self {
+            *purpose = Some(Box::new(new));
+        }
+        self
+    }
+
+    /// The same send with this order tag. Any other body stays as it is.
+    pub fn with_tag(mut self, new: Option<u16>) -> Self {
+        if let Self::Send { tag, .. } = &mut self {
+            *tag = new;
+        }
+        self
+    }
+
+    /// The same send with this due date. Any other body stays as it is.
+    pub fn with_due(mut self, new: Option<u32>) -> Self {
+        if let Self::Send { due, .. } = &mut self {
+            *due = new;
+        }
+        self
     }
 
     /// A mint with no name.
@@ -134,14 +213,36 @@ impl Body {
 
     /// The send that carries a discharge. It has no date, so two phones with one key sign the same block.
     pub fn discharge(discharge: Discharge) -> Self {
-        let purpose = Some(Box::new(Purpose::Discharges(discharge)));
-        let amount = Amount::try_from(1).expect("a cent is an amount");
-        Self::Send { to: discharge.loser.account, amount, minute: 0, purpose }
+        Self::declaration(discharge.loser.account, Purpose::Discharges(discharge))
     }
 
-    /// Whether it carries a discharge, and so is no payment.
-    pub fn is_discharge(&self) -> bool {
-        matches!(self.purpose(), Some(Purpose::Discharges(_)))
+    /// The send by which `payee` waives a lost send. It has no date either.
+    pub fn waiver(payee: Address, loser: BlockId) -> Self {
+        Self::declaration(payee, Purpose::Waives(loser))
+    }
+
+    fn declaration(account: Address, purpose: Purpose) -> Self {
+        Self::send(account, Amount::try_from(1).expect("a cent is an amount"), 0).with_purpose(purpose)
+    }
+
+    /// Whether it carries a discharge or a waiver, and so is no payment.
+    pub fn is_declaration(&self) -> bool {
+        matches!(self.purpose(), Some(Purpose::Discharges(_) | Purpose::Waives(_)))
+    }
+
+    /// Its order tag, if it is a send that has one.
+    pub fn tag(&self) -> Option<u16> {
+        if let Self::Send { tag, .. } = self { *tag } else { None }
+    }
+
+    /// Its due date, if it is a send that has one.
+    pub fn due(&self) -> Option<u32> {
+        if let Self::Send { due, .. } = self { *due } else { None }
+    }
+
+    /// Whether it has a purpose, an order tag or a due date, for which a [`crate::Record`] has no room.
+    pub fn has_optional_fields(&self) -> bool {
+        self.purpose().is_some() || self.tag().is_some() || self.due().is_some()
     }
 
     /// What it is for, if it says.

@@ -64,13 +64,29 @@ pub fn send(to: Address, cents: u64) -> Body {
 /// The body of a send that repays all of another. Panics unless `cents` is an [`Amount`].
 pub fn repayment(to: Address, cents: u64, send: BlockId) -> Body {
     let amount = Amount::try_from(cents).expect("a test repays a possible amount");
-    Body::Send { to, amount, minute: 0, purpose: Some(Box::new(Purpose::Repays { send, face: amount })) }
+    Body::send(to, amount, 0).with_purpose(Purpose::Repays { send, face: amount })
 }
 
 /// The body of a named send. Panics unless `cents` is an [`Amount`].
 pub fn named_send(to: Address, cents: u64, name: Hash) -> Body {
     let amount = Amount::try_from(cents).expect("a test grants a possible amount");
-    Body::Send { to, amount, minute: 0, purpose: Some(Box::new(Purpose::Name(name))) }
+    Body::send(to, amount, 0).with_purpose(Purpose::Name(name))
+}
+
+/// The bodies of sends of a cent from `payer` to the agency, one for each kind of optional field that any account may sign.
+/// They name `other`, a block of another account.
+pub fn sends_with_optional_fields(payer: Address, agency: Address, other: BlockId) -> Vec<Body> {
+    let plain = || send(agency, 1);
+    vec![
+        plain().with_tag(Some(0)),
+        plain().with_tag(Some(u16::MAX)),
+        plain().with_due(Some(0)),
+        plain().with_due(Some(u32::MAX)),
+        plain().with_purpose(Purpose::Refunds(other)),
+        plain().with_purpose(Purpose::Refunds(other)).with_tag(Some(7)).with_due(Some(9)),
+        plain().with_purpose(Purpose::Returns(other)),
+        Body::waiver(payer, other),
+    ]
 }
 
 fn derive(seed: u64, role: u8, number: u64) -> SecretKey {

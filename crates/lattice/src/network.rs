@@ -19,12 +19,21 @@ pub enum Inadmissible {
     /// A mint or a named send is in another account than the agency's.
     #[error("only the agency may mint, or name a payment")]
     NotAgency,
-    /// A mint says that it repays a send.
-    #[error("only a send can be a repayment")]
+    /// A mint has another purpose than a name.
+    #[error("only a send can name another send")]
     MintRepays,
     /// A discharge is for another account's send, or pays somebody.
     #[error("a discharge is a cent to its own account, and names a send of that account")]
     Discharge,
+    /// A waiver is for a send of its own account, or pays somebody.
+    #[error("a waiver is a cent to its own account, and names a send of another account")]
+    Waiver,
+    /// A return pays somebody else than the agency.
+    #[error("only the agency can be returned what it has made good")]
+    Return,
+    /// A repayment has a due date.
+    #[error("a repayment is due at once")]
+    DueRepayment,
     /// A `close` has no good order.
     #[error("the agency has not ordered this account closed")]
     NotOrdered,
@@ -179,6 +188,15 @@ impl Network {
             Some(Purpose::Discharges(discharge)) => {
                 _ = hash_id(hasher.update(b"d"), &discharge.loser).update(&discharge.retry.to_le_bytes())
             }
+            Some(Purpose::Waives(loser)) => _ = hash_id(hasher.update(b"w"), &loser),
+            Some(Purpose::Refunds(sale)) => _ = hash_id(hasher.update(b"f"), &sale),
+            Some(Purpose::Returns(send)) => _ = hash_id(hasher.update(b"g"), &send),
+        }
+        if let Some(tag) = block.body.tag() {
+            hasher.update(b"t").update(&tag.to_le_bytes());
+        }
+        if let Some(due) = block.body.due() {
+            hasher.update(b"u").update(&due.to_le_bytes());
         }
         BlockId { account: block.account, seq: block.seq, hash: Hash(hasher.finalize().into()) }
     }
@@ -195,23 +213,34 @@ impl Network {
 
     /// Checks all that a block must satisfy by itself. Its owner's signature is the caller's business.
     pub fn admits(&self, block: &Block) -> Result<(), Inadmissible> {
-        let (is_agency, purpose) = (block.account == self.agency_address, block.body.purpose());
-        if let Some(Purpose::Discharges(discharge)) = purpose
-            && (discharge.loser.account != block.account || block.body != Body::discharge(discharge))
-        {
-            return Err(Inadmissible::Discharge);
-        }
+        let is_agency = block.account == self.agency_address;
         match &block.body {
             Body::Open(enrolment) if *block != Block::open((**enrolment).clone()) => Err(Inadmissible::Misplaced),
             Body::Open(enrolment) if !self.enrols(enrolment) => Err(Inadmissible::NotEnrolled),
             Body::Open(_) => Ok(()),
             _ if block.seq == 0 => Err(Inadmissible::Misplaced),
             Body::Mint { .. } if !is_agency => Err(Inadmissible::NotAgency),
-            Body::Mint { .. } if matches!(purpose, Some(Purpose::Repays { .. })) => Err(Inadmissible::MintRepays),
-            Body::Send { .. } if matches!(purpose, Some(Purpose::Name(_))) && !is_agency => {
-                Err(Inadmissible::NotAgency)
+            Body::Mint { purpose: Some(purpose), .. } if !matches!(**purpose, Purpose::Name(_)) => {
+                Err(Inadmissible::MintRepays)
             }
+            Body::Send { to, purpose: Some(purpose), .. } => self.admits_purpose(block, to, **purpose),
             Body::Close(order) if !order.closes(self, &block.account) => Err(Inadmissible::NotOrdered),
+            _ => Ok(()),
+        }
+    }
+
+    fn admits_purpose(&self, send: &Block, to: &Address, purpose: Purpose) -> Result<(), Inadmissible> {
+        let Block { account, body, .. } = send;
+        match purpose {
+            Purpose::Name(_) if *account != self.agency_address => Err(Inadmissible::NotAgency),
+            Purpose::Repays { .. } if body.due().is_some() => Err(Inadmissible::DueRepayment),
+            Purpose::Discharges(it) if it.loser.account != *account || *body != Body::discharge(it) => {
+                Err(Inadmissible::Discharge)
+            }
+            Purpose::Waives(loser) if loser.account == *account || *body != Body::waiver(*account, loser) => {
+                Err(Inadmissible::Waiver)
+            }
+            Purpose::Returns(_) if *to != self.agency_address => Err(Inadmissible::Return),
             _ => Ok(()),
         }
     }

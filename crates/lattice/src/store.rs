@@ -56,7 +56,7 @@ impl Fields {
     }
 }
 
-/// A [`crate::Body`] in local numbers. It leaves out any purpose, for which there is [`crate::Lattice::purpose`].
+/// A [`crate::Body`] in local numbers. It leaves out the optional fields, which [`crate::Lattice::block`] has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LocalBody {
     /// Starts an account.
@@ -99,7 +99,7 @@ pub trait BlockStore {
     /// Adds an address.
     fn push_address(&mut self, address: &Address);
     /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, a `close`, a block with
-    /// a purpose, or a block that names one that is not held.
+    /// an optional field, or a block that names one that is not held.
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
     /// Adds a checkpoint. `heads` is where its heads are, if all are held.
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>);

@@ -69,6 +69,13 @@ impl Town {
         self.sign(account, body)
     }
 
+    /// Signs each of [`crate::fixture::sends_with_optional_fields`].
+    pub fn send_with_optional_fields(&mut self, payer: usize) -> Vec<BlockId> {
+        let agency = self.heads[0];
+        let bodies = crate::fixture::sends_with_optional_fields(self.heads[payer].account, agency.account, agency);
+        bodies.into_iter().map(|body| self.sign(payer, body)).collect()
+    }
+
     /// Anchors every winner.
     pub fn anchor(&mut self) {
         self.anchor_only(0..self.heads.len());

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::fixture::{Fixture, named_send, repayment, send};
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::fixture::{Fixture, named_send, repayment, send, sends_with_optional_fields};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body, ClosingOrder, Hash, Inadmissible, Verdict, plain};
+use kestrel_lattice::{Block, Body, ClosingOrder, Discharge, Hash, Inadmissible, Purpose, Verdict, plain};
 
 #[test]
 fn a_hash_covers_the_purpose_and_the_heir() {
@@ -72,4 +73,67 @@ fn a_close_moves_nothing_and_beats_what_the_old_key_had_not_settled() {
     assert_eq!([stolen, forwarded].map(|id| lattice.is_past_close(town.at(&id))), [false, true]);
     let (said, due) = plain::said_and_due(lattice);
     assert_eq!(said, due);
+}
+
+#[test]
+fn a_hash_and_the_stored_bytes_cover_each_optional_field() {
+    let town = Town::new(&[50]);
+    let (agency, payer) = (town.heads[0], town.heads[1]);
+    let mut bodies = sends_with_optional_fields(payer.account, agency.account, agency);
+    bodies.extend([send(agency.account, 1), send(payer.account, 1)]);
+    let blocks = Vec::from_iter(bodies.into_iter().map(|body| Block::after(&payer, body)));
+    for block in &blocks {
+        assert_eq!(town.fixture.network.admits(block), Ok(()));
+        assert_eq!(postcard::from_bytes::<Block>(&postcard::to_stdvec(block).unwrap()).as_ref(), Ok(block));
+    }
+    assert_eq!(BTreeSet::from_iter(blocks.iter().map(|block| town.fixture.network.id(block))).len(), blocks.len());
+}
+
+#[test]
+fn a_waiver_a_return_and_a_due_date_are_admitted_only_where_they_mean_something() {
+    let town = Town::new(&[50, 50]);
+    let (payee, other) = (town.heads[1], town.heads[2]);
+    let admits = |body| town.fixture.network.admits(&Block::after(&payee, body));
+    for bad in [
+        Body::waiver(payee.account, payee),
+        Body::waiver(other.account, other),
+        Body::waiver(payee.account, other).with_tag(Some(1)),
+        send(payee.account, 2).with_purpose(Purpose::Waives(other)),
+    ] {
+        assert_eq!(admits(bad), Err(Inadmissible::Waiver));
+    }
+    assert_eq!(admits(send(other.account, 2).with_purpose(Purpose::Returns(other))), Err(Inadmissible::Return));
+    assert_eq!(admits(repayment(other.account, 2, payee).with_due(Some(1))), Err(Inadmissible::DueRepayment));
+    let mint = kestrel_lattice::fixture::mint(5).with_purpose(Purpose::Refunds(other));
+    assert_eq!(town.fixture.network.admits(&Block::after(&town.heads[0], mint)), Err(Inadmissible::MintRepays));
+}
+
+#[test]
+fn a_waiver_is_found_by_the_account_whose_send_it_names() {
+    let mut town = Town::new(&[50, 50]);
+    let lost = town.send(1, 2, 5);
+    let waiver = town.sign(2, Body::waiver(town.heads[2].account, lost));
+    let found = |who| Vec::from_iter(town.lattice.waivers_for(town.account(who)));
+    assert_eq!([1, 2].map(found), [vec![(town.at(&waiver), lost)], vec![]]);
+}
+
+#[test]
+fn a_lost_refund_or_send_with_a_tag_or_due_date_is_owed_and_discharged_like_any_other() {
+    for kind in 0..3 {
+        let mut town = Town::new(&[50, 50]);
+        let plain = send(town.heads[2].account, 5);
+        let body = match kind {
+            0 => plain.with_purpose(Purpose::Refunds(town.heads[2])),
+            1 => plain.with_tag(Some(3)),
+            _ => plain.with_due(Some(3)),
+        };
+        let loser = town.sign(1, body.clone());
+        town.heads[1] = town.fork(1, &loser, true);
+        let owed =
+            |town: &Town| Debts::new(&town.lattice).lost(town.account(1)).iter().map(|debt| debt.cents).sum::<u64>();
+        let retry = town.sign(1, body);
+        assert_eq!(owed(&town), 5);
+        town.sign(1, Body::discharge(Discharge { loser, retry: retry.seq }));
+        assert_eq!(owed(&town), 0);
+    }
 }

@@ -48,8 +48,15 @@ struct EncodedLeaf<'a> {
 /// No sum of money has this bit. Using it keeps an open account's bytes and digest, and so every stored root, valid.
 const CLOSED: u64 = Amount::MOST + 1;
 
-/// The same bit in [`Unclaimed::moved`] says that [`Unclaimed::repays`] follows, so other sends keep their bytes too.
-const REPAYS: u64 = CLOSED;
+/// The same bit in [`Unclaimed::moved`] says that a [`Detail`] follows, so other sends keep their bytes too.
+const HAS_DETAIL: u64 = CLOSED;
+
+/// What few unclaimed sends have. No send has both, since a repayment with a due date is inadmissible.
+#[derive(Serialize, Deserialize)]
+enum Detail {
+    Repays { send: BlockId, face: Amount },
+    Due(u32),
+}
 
 /// A final send that its payee may still claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,6 +71,8 @@ pub struct Unclaimed {
     pub moved: u64,
     /// Its purpose, if that is [`Purpose::Repays`]. A payee who has only this leaf must not take a repayment for a sale.
     pub repays: Option<Purpose>,
+    /// Its due date, if it has one.
+    pub due: Option<u32>,
 }
 
 /// An anchored receive whose money may come late.
@@ -185,13 +194,17 @@ impl<'de> Deserialize<'de> for Leaf {
 
 impl Serialize for Unclaimed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut fields = serializer.serialize_struct("Unclaimed", 4 + usize::from(self.repays.is_some()))?;
+        let detail = match self.repays {
+            Some(Purpose::Repays { send, face }) => Some(Detail::Repays { send, face }),
+            _ => self.due.map(Detail::Due),
+        };
+        let mut fields = serializer.serialize_struct("Unclaimed", 4 + usize::from(detail.is_some()))?;
         fields.serialize_field("send", &self.send)?;
         fields.serialize_field("amount", &self.amount)?;
         fields.serialize_field("minute", &self.minute)?;
-        if let Some(purpose) = &self.repays {
-            fields.serialize_field("moved", &(self.moved | REPAYS))?;
-            fields.serialize_field("repays", purpose)?;
+        if let Some(detail) = &detail {
+            fields.serialize_field("moved", &(self.moved | HAS_DETAIL))?;
+            fields.serialize_field("detail", detail)?;
         } else {
             fields.serialize_field("moved", &self.moved)?;
         }
@@ -201,7 +214,7 @@ impl Serialize for Unclaimed {
 
 impl<'de> Deserialize<'de> for Unclaimed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Unclaimed", &["send", "amount", "minute", "moved", "repays"], UnclaimedVisitor)
+        deserializer.deserialize_struct("Unclaimed", &["send", "amount", "minute", "moved", "detail"], UnclaimedVisitor)
     }
 }
 
@@ -220,11 +233,14 @@ impl<'de> Visitor<'de> for UnclaimedVisitor {
         let amount = fields.next_element()?.ok_or_else(|| missing("amount"))?;
         let minute = fields.next_element()?.ok_or_else(|| missing("minute"))?;
         let moved: u64 = fields.next_element()?.ok_or_else(|| missing("moved"))?;
-        let mut repays = None;
-        if moved & REPAYS != 0 {
-            repays = Some(fields.next_element()?.ok_or_else(|| missing("repays"))?);
+        let (mut repays, mut due) = (None, None);
+        if moved & HAS_DETAIL != 0 {
+            match fields.next_element()?.ok_or_else(|| missing("detail"))? {
+                Detail::Repays { send, face } => repays = Some(Purpose::Repays { send, face }),
+                Detail::Due(minute) => due = Some(minute),
+            }
         }
-        Ok(Unclaimed { send, amount, minute, moved: moved & !REPAYS, repays })
+        Ok(Unclaimed { send, amount, minute, moved: moved & !HAS_DETAIL, repays, due })
     }
 }
 

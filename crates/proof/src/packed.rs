@@ -61,6 +61,12 @@ enum PackedBody {
     },
     Receive(PackedId),
     Other(Body),
+    TaggedSend {
+        to: usize,
+        amount: Amount,
+        minutes: i64,
+        tag: [u8; 2],
+    },
 }
 
 /// An account and a sequence number.
@@ -127,10 +133,14 @@ impl Packer {
 
     fn body(&mut self, body: &Body) -> PackedBody {
         match *body {
-            Body::Send { to, amount, minute, purpose: None } => {
+            Body::Send { to, amount, minute, purpose: None, tag, due: None } => {
                 let minutes = i64::from(minute) - i64::from(self.minute);
                 self.minute = minute;
-                PackedBody::Send { to: self.number(to), amount, minutes }
+                let to = self.number(to);
+                match tag {
+                    None => PackedBody::Send { to, amount, minutes },
+                    Some(tag) => PackedBody::TaggedSend { to, amount, minutes, tag: tag.to_le_bytes() },
+                }
             }
             Body::Receive { source } => PackedBody::Receive(self.id(source)),
             _ => PackedBody::Other(body.clone()),
@@ -193,10 +203,14 @@ impl PackedEvidence {
             let (mut bodies, mut lacks_source) = (Vec::new(), Vec::new());
             for body in packed {
                 lacks_source.push(matches!(body, PackedBody::Receive(PackedId { hash: None, .. })));
+                let mut send = |to: usize, amount, minutes| {
+                    minute = u32::try_from(i64::from(minute).checked_add(minutes)?).ok()?;
+                    Some(Body::send(*accounts.get(to)?, amount, minute))
+                };
                 bodies.push(match body {
-                    PackedBody::Send { to, amount, minutes } => {
-                        minute = u32::try_from(i64::from(minute).checked_add(*minutes)?).ok()?;
-                        Body::send(*accounts.get(*to)?, *amount, minute)
+                    &PackedBody::Send { to, amount, minutes } => send(to, amount, minutes)?,
+                    &PackedBody::TaggedSend { to, amount, minutes, tag } => {
+                        send(to, amount, minutes)?.with_tag(Some(u16::from_le_bytes(tag)))
                     }
                     PackedBody::Receive(source) => Body::Receive { source: source.draft(accounts)? },
                     PackedBody::Other(body) => body.clone(),

@@ -4,5 +4,6 @@
 mod cheating;
 mod closing;
 mod older_roots;
+mod optional_fields;
 mod partial;
 mod tangles;

@@ -308,7 +308,14 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
             && !named.contains(&lattice.id(at))
         {
             let repays = lattice.purpose(at).filter(|purpose| matches!(purpose, Purpose::Repays { .. }));
-            unclaimed.push(Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays });
+            unclaimed.push(Unclaimed {
+                send: lattice.id(at),
+                amount,
+                minute,
+                moved: lattice.moved(at),
+                repays,
+                due: lattice.due(at),
+            });
         }
     }
     macro_rules! whole_list {

@@ -71,8 +71,8 @@ pub struct Config {
 impl Config {
     /// What every real device uses.
     pub const DEFAULT: Self = Self {
-        oldest_version: 5,
-        newest_version: 5,
+        oldest_version: 6,
+        newest_version: 6,
         inline_bytes: 96 << 10,
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,

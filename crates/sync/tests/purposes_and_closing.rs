@@ -2,7 +2,7 @@
 
 use kestrel_lattice::fixture::{named_send, repayment, send};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{BlockStore, Hash, Lattice, LocalBody, MemoryStore, Record, StoredProof};
+use kestrel_lattice::{BlockStore, Body, Hash, Lattice, LocalBody, MemoryStore, Record, StoredProof};
 use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Draft, Error, admit_small};
 
@@ -25,6 +25,7 @@ fn a_bundle_brings_purposes_and_closings() {
     let paid = town.pay(1, 2, 5);
     town.sign(1, repayment(town.heads[2].account, 5, paid));
     town.sign(1, repayment(town.heads[2].account, 5, paid));
+    town.send_with_optional_fields(2);
     for (payee, name) in [(1, Hash::MAX), (2, Hash::MAX), (2, Hash::default()), (3, Hash::MAX)] {
         town.sign(0, named_send(town.heads[payee].account, 7, name));
     }
@@ -51,6 +52,30 @@ fn a_round_of_grants_costs_a_bundle_its_name_once() {
         pack(&town.lattice, &reader).len()
     });
     assert!(named <= plain + 48, "{named} against {plain}");
+}
+
+/// The size of a bundle of 1,500 sends, each of which `change` gets with its number.
+fn size_of_sends(change: impl Fn(u16, Body) -> Body) -> usize {
+    let mut town = Town::new(&[0]);
+    let (mut reader, payee) = (copy(&town), town.heads[1].account);
+    for number in 0..1500 {
+        town.sign(0, change(number, send(payee, 1 + u64::from(number) * 7919 % 1000)));
+    }
+    let bytes = pack(&town.lattice, &reader);
+    admit_small(&mut reader, &bytes, 2000).unwrap();
+    assert_eq!(reader.digest(), town.lattice.digest());
+    bytes.len()
+}
+
+#[test]
+fn an_order_tag_costs_a_bundle_under_three_bytes_and_a_round_has_its_due_date_once() {
+    let plain = size_of_sends(|_, body| body);
+    let tagged =
+        size_of_sends(|number, body| body.with_tag(Some(number.wrapping_mul(40503)).filter(|tag| tag % 1499 < 100)));
+    let tags = (0..1500u16).filter(|number| number.wrapping_mul(40503) % 1499 < 100).count();
+    assert!(tags > 50 && tagged < plain + 3 * tags, "{tagged} with {tags} tags, against {plain}");
+    let dated = size_of_sends(|_, body| body.with_due(Some(30_000_000)));
+    assert!(dated <= plain + 16, "{dated} against {plain}");
 }
 
 #[test]

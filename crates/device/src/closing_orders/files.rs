@@ -193,7 +193,17 @@ mod tests {
         let mut town = Town::new(&[0]);
         let (network, key, account) = (town.fixture.network.clone(), town.keys[0].clone(), town.heads[1].account);
         let grant = |town: &mut Town| {
-            town.sign(0, Body::Send { to: account, amount: 7.try_into().unwrap(), minute: 0, purpose: None });
+            town.sign(
+                0,
+                Body::Send {
+                    to: account,
+                    amount: 7.try_into().unwrap(),
+                    minute: 0,
+                    purpose: None,
+                    tag: None,
+                    due: None,
+                },
+            );
             town.anchor();
         };
         grant(&mut town);

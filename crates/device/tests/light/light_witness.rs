@@ -239,7 +239,14 @@ fn a_flood_of_expedited_blocks_is_bounded_and_does_not_hold_up_a_witness_s() {
     let mut serial = 0;
     let mut flood = |mesh: &mut Mesh| {
         serial += 1;
-        let send = Body::Send { to: mesh.address(GATEWAY), amount: 1.try_into().unwrap(), minute: 0, purpose: None };
+        let send = Body::Send {
+            to: mesh.address(GATEWAY),
+            amount: 1.try_into().unwrap(),
+            minute: 0,
+            purpose: None,
+            tag: None,
+            due: None,
+        };
         let bodies = vec![send; if serial % 50 == 0 { 200 } else { 1 }];
         let run = Run { account: mesh.address(flooder), seq: serial, prev: Default::default(), bodies, proof: None };
         let now = mesh.uptime(RELAY);

@@ -446,7 +446,10 @@ fn a_short_grant_is_no_loss_once_the_rest_is_granted() {
     let mut mesh = Mesh::new("LGll");
     let grant = |mesh: &mut Mesh, name: u8, cents: u64| {
         let (to, purpose) = (mesh.address(STALL), Some(Box::new(Purpose::Name(Hash([name; 32])))));
-        mesh.town.sign(0, Body::Send { to, amount: cents.try_into().unwrap(), minute: MINUTE, purpose })
+        mesh.town.sign(
+            0,
+            Body::Send { to, amount: cents.try_into().unwrap(), minute: MINUTE, purpose, tag: None, due: None },
+        )
     };
     // A double spend stands in for the new ledger key, which alone can take back money that the agency grants.
     let income = mesh.town.pay(STRANGER, 0, 150);

@@ -122,7 +122,7 @@ impl Trial {
         for at in (1..).map_while(|seq| lattice.winner(account, seq)) {
             let Body::Send { amount, .. } = lattice.block(at).body else { continue };
             assert!(
-                lattice.block(at).body.is_discharge() || amounts.insert(amount),
+                lattice.block(at).body.is_declaration() || amounts.insert(amount),
                 "the order for {amount:?} was paid twice"
             );
             assert_eq!(mesh[WALLET].payment(&lattice.id(at)), mesh[LEDGER].payment(&lattice.id(at)));

@@ -62,7 +62,7 @@ fn lose_a_send(mesh: &mut Mesh, account: usize, cents: u64) -> BlockId {
 fn repay(mesh: &mut Mesh, send: BlockId, cents: u64) -> BlockId {
     let (to, amount) = (mesh.address(BAKER), cents.try_into().unwrap());
     let purpose = Some(Box::new(Purpose::Repays { send, face: amount }));
-    mesh.town.sign(PAYER, Body::Send { to, amount, minute: MINUTE, purpose })
+    mesh.town.sign(PAYER, Body::Send { to, amount, minute: MINUTE, purpose, tag: None, due: None })
 }
 
 /// What the stall is told of a new provisional payment from this account.

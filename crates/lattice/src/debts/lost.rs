@@ -98,7 +98,9 @@ impl PaidOrders {
         let mut paid = Self { losers: place(losers), orders: BTreeMap::new() };
         for winner in winners {
             match winner.purpose {
-                None => paid.add_order(winner.id, (winner.to, winner.amount), winner.id.seq),
+                None | Some(Purpose::Refunds(_)) => {
+                    paid.add_order(winner.id, (winner.to, winner.amount), winner.id.seq)
+                }
                 Some(Purpose::Repays { send, face }) => {
                     let is_new_order = match paid.losers.get(&send) {
                         Some(loser) => loser.order.is_none() && loser.terms == (winner.to, face),
@@ -109,7 +111,7 @@ impl PaidOrders {
                         paid.add_order(send, (winner.to, face), winner.id.seq);
                     }
                 }
-                Some(Purpose::Name(_) | Purpose::Discharges(_)) => {}
+                Some(Purpose::Name(_) | Purpose::Discharges(_) | Purpose::Waives(_) | Purpose::Returns(_)) => {}
             }
         }
         for winner in winners {
@@ -232,7 +234,7 @@ fn place(sends: &[(Sent, After)]) -> BTreeMap<BlockId, Loser> {
         let subtree = *next..*next + size;
         *next = subtree.end;
         placed.push((fork, subtree.start + 1));
-        if sent.purpose.is_none() {
+        if Purpose::is_ordinary(sent.purpose) {
             losers.insert(sent.id, Loser { terms: (sent.to, sent.amount), fork, subtree, order: None });
         }
     }

@@ -145,7 +145,7 @@ impl Debt {
     /// The body of a send that repays so much of it.
     pub fn repayment(&self, lattice: &Lattice<impl BlockStore>, amount: Amount, minute: u32) -> Body {
         let purpose = Purpose::Repays { send: lattice.id(self.send), face: self.face };
-        Body::Send { to: lattice.address(self.to), amount, minute, purpose: Some(Box::new(purpose)) }
+        Body::send(lattice.address(self.to), amount, minute).with_purpose(purpose)
     }
 }
 

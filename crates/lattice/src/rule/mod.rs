@@ -234,7 +234,7 @@ impl<S: BlockStore> Lattice<S> {
         };
         let record = Record { hash: id.hash, account, seq: id.seq, prev, body };
         let needs_whole = prev.is_none()
-            || block.body.purpose().is_some()
+            || block.body.has_optional_fields()
             || matches!(body, LocalBody::Receive { source: None, .. } | LocalBody::Close { .. });
         self.push(&record, needs_whole.then_some(block), proof)
     }

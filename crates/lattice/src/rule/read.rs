@@ -349,6 +349,11 @@ impl<S: BlockStore> Lattice<S> {
         self.store.whole(at)?.body.purpose()
     }
 
+    /// When a send falls due, if it says.
+    pub fn due(&self, at: Ref) -> Option<u32> {
+        self.store.whole(at)?.body.due()
+    }
+
     /// A block's own proof. One without is vouched for by a descendant or a checkpoint.
     pub fn stored_proof(&self, at: Ref) -> Option<StoredProof> {
         self.store.stored_proof(at)

@@ -1,5 +1,5 @@
-//! What the lattice keeps for [debts](crate::debts): who is whose heir, what the agency has paid for an account, and the
-//! write-off.
+//! What the lattice keeps for [debts](crate::debts): who is whose heir, what the agency has paid for an account, what
+//! payees have waived, and the write-off.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use crate::debts::{WriteOff, debtor_prefix};
-use crate::{Acct, Address, BlockStore, LocalBody, Record, Ref};
+use crate::{Acct, Address, BlockId, BlockStore, LocalBody, Purpose, Record, Ref};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Succession {
@@ -17,6 +17,8 @@ pub(super) struct Succession {
     closes: BTreeSet<(Acct, Acct)>,
     /// The agency's repayments and payouts of forfeits, each after the address prefix of the account that it pays for.
     agency_payments: BTreeSet<(u64, Ref)>,
+    /// Every waiver, after the address prefix of the account whose send it waives.
+    waivers: BTreeSet<(u64, Ref)>,
     /// The accounts whose `open` was anchored after their registrar's `close`, or beyond its quota.
     void_vouchers: BTreeSet<Acct>,
     beyond_quota: BTreeSet<Acct>,
@@ -33,8 +35,16 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The agency's sends, winning or not, that may repay a send of this account or pay out its forfeit.
     pub(crate) fn agency_payments_for(&self, account: Acct) -> impl Iterator<Item = Ref> {
-        let prefix = self.address(account).prefix();
-        self.succession.agency_payments.range((prefix, Ref(0))..=(prefix, Ref(u32::MAX))).map(|(_, at)| *at)
+        with_prefix(&self.succession.agency_payments, self.address(account).prefix())
+    }
+
+    /// The waivers, winning or not and whoever signed them, that name a send of this account, each with that send's id.
+    pub fn waivers_for(&self, account: Acct) -> impl Iterator<Item = (Ref, BlockId)> {
+        let address = self.address(account);
+        with_prefix(&self.succession.waivers, address.prefix()).filter_map(move |at| match self.purpose(at) {
+            Some(Purpose::Waives(loser)) if loser.account == address => Some((at, loser)),
+            _ => None,
+        })
     }
 
     /// The accounts that a registrar's key has enrolled, and that reached the ledger only after that key was closed or had used up its quota. A voucher has no
@@ -125,10 +135,18 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn index_succession(&mut self, at: Ref, record: &Record) {
         if let LocalBody::Close { heir } = record.body {
             self.succession.closes.insert((heir, record.account));
+        } else if matches!(record.body, LocalBody::Send { to, .. } if to == record.account)
+            && let Some(Purpose::Waives(loser)) = self.purpose(at)
+        {
+            self.succession.waivers.insert((loser.account.prefix(), at));
         } else if self.succession.agency == Some(record.account)
             && let Some(prefix) = self.purpose(at).as_ref().and_then(debtor_prefix)
         {
             self.succession.agency_payments.insert((prefix, at));
         }
     }
+}
+
+fn with_prefix(index: &BTreeSet<(u64, Ref)>, prefix: u64) -> impl Iterator<Item = Ref> {
+    index.range((prefix, Ref(0))..=(prefix, Ref(u32::MAX))).map(|(_, at)| *at)
 }

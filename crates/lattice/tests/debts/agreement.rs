@@ -57,6 +57,8 @@ impl Economy {
                 amount: amount(cents),
                 minute: self.blocks.len() as u32,
                 purpose: purpose.map(Box::new),
+                tag: None,
+                due: None,
             },
             "receive" => Body::Receive { source: self.id(source) },
             _ => {

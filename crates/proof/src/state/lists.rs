@@ -202,7 +202,7 @@ fn waiting(lattice: &Lattice<impl BlockStore>, at: Ref) -> Waiting {
 fn unclaimed(lattice: &Lattice<impl BlockStore>, at: Ref) -> Unclaimed {
     let LocalBody::Send { amount, minute, .. } = lattice.record(at).body else { unreachable!("only sends are listed") };
     let repays = lattice.purpose(at).filter(|purpose| matches!(purpose, Purpose::Repays { .. }));
-    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays }
+    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays, due: lattice.due(at) }
 }
 
 fn rejected(lattice: &Lattice<impl BlockStore>, at: Ref) -> Rejected {

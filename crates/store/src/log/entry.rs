@@ -13,7 +13,7 @@
 //! | 4 | Checkpoint | The checkpoint. If all its heads are held, it has none, and their numbers follow as ascending differences. |
 //! | 5 to 8 | Open, mint, send, receive | A record of 64 bytes: account, sequence number, previous block, payee or source, and minute (4 bytes each), amount (8), hash (32). |
 //! | 9 | Proof | After a record: the block's signatures, or the number of an aggregate. |
-//! | 10 | Whole block | After a record that cannot rebuild its block: an `open`, a `close`, a block with a purpose, or one that names a block that was not held. |
+//! | 10 | Whole block | After a record that cannot rebuild its block: an `open`, a `close`, a block with a purpose, an order tag or a due date, or one that names a block that was not held. |
 //! | 11 | Aggregate | The heads and the sum of their BLS signatures. It is in the segment of the blocks that it proves. |
 //! | 12 | Close | A record as above, with the heir in the place of a payee. |
 

@@ -48,7 +48,7 @@ fn golden_folder() {
 }
 
 #[test]
-fn a_folder_of_format_5_to_9_is_read_and_marked_so_that_its_version_refuses_it() {
+fn a_folder_of_format_5_to_10_is_read_and_marked_so_that_its_version_refuses_it() {
     let fixture = Fixture::new(1);
     let items = history(&fixture, 1, STEPS);
     let folders = [
@@ -56,6 +56,7 @@ fn a_folder_of_format_5_to_9_is_read_and_marked_so_that_its_version_refuses_it()
         (6, include_str!("../golden/format-6.txt")),
         (7, include_str!("../golden/format-7.txt")),
         (9, include_str!("../golden/format-9.txt")),
+        (10, include_str!("../golden/format-10.txt")),
     ];
     for ((older, folder), fuse) in folders.into_iter().flat_map(|it| (0..5).map(move |fuse| (it, fuse))) {
         let mut disk = from_text(folder);
@@ -67,7 +68,7 @@ fn a_folder_of_format_5_to_9_is_read_and_marked_so_that_its_version_refuses_it()
         disk.tamper(|name, bytes, synced| assert!(name != UPGRADE_MARKER || synced == bytes.len()));
         // A wallet log's record: its mark, length and CRC, and then the version.
         let marker = disk.open(UPGRADE_MARKER).unwrap();
-        assert_eq!(hex::encode(&marker.bytes()[..9]), "d15801009306d7320a");
+        assert_eq!(hex::encode(&marker.bytes()[..9]), "d15801000536d0450b");
 
         let lattice = open(&mut disk, &fixture);
         assert_eq!((format, lattice.store().dropped()), (older, 0));

@@ -8,11 +8,12 @@ use super::world::{Item, assert_holds_a_prefix, filled, open};
 
 #[test]
 fn purposes_and_closings_survive_compaction_and_a_restart() {
-    let mut town = Town::new(&[500, 500, 500, 500]);
+    let mut town = Town::new(&[1000, 500, 500, 500]);
     for round in 0..60 {
         let paid = town.pay(1, 2, 1);
         town.sign(1, repayment(town.heads[2].account, 1, paid));
         town.sign(0, named_send(town.heads[2].account, 1, Hash::MAX));
+        town.send_with_optional_fields(1);
         town.anchor();
         if round == 0 {
             town.close(3, 2);

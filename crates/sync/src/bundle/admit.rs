@@ -308,7 +308,9 @@ impl Admission {
         let proof =
             (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[segment] as usize)).flatten();
         let needs_whole = matches!(body, LocalBody::Receive { source: None, .. })
-            || extras::of(&hashed.graph.extras, cursor.next).is_some();
+            || extras::of(&hashed.graph.extras, cursor.next).is_some()
+            || hashed.graph.send_fields.tag(cursor.next).is_some()
+            || hashed.graph.send_fields.due(cursor.next).is_some();
         refs[entry] = match prev {
             Some(prev) if !needs_whole => lattice.insert_after(prev, hashed.hashes[entry], body, proof),
             _ => {

@@ -6,6 +6,7 @@ use kestrel_lattice::{BlsSignature, Hash, Signature, StoredProof};
 
 use super::accounts::AccountTable;
 use super::extras::Extra;
+use super::send_fields::SendFields;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
@@ -33,6 +34,7 @@ pub(super) struct Contents {
     pub aggregates: Vec<AggregateStub>,
     /// In order of entry.
     pub extras: Vec<Extra>,
+    pub send_fields: SendFields,
 }
 
 /// An aggregate without the heads that it is the proof of.
@@ -111,7 +113,7 @@ impl Contents {
             other_aggregated + self.proofs.iter().filter(|proof| matches!(proof, StoredProof::Aggregated(_))).count();
         let pointers = self.bases.len() + self.sources.len() + heads + other_aggregated;
         self.bodies.entries.len()
-            + (self.table.len() + pointers + self.extras.len()) * ITEMS_A_NAME
+            + (self.table.len() + pointers + self.extras.len() + self.send_fields.spans()) * ITEMS_A_NAME
             + aggregated * ITEMS_A_PAIRING
     }
 }

@@ -272,8 +272,8 @@ impl<'a, S: BlockStore> Packer<'a, S> {
             return;
         }
         let record = self.lattice.record(at);
-        if let Some(says) = self.extra(at, record.body) {
-            extras::add(&mut self.copied.contents.extras, entry, says);
+        if !matches!(record.body, LocalBody::Receive { .. }) {
+            self.copy_optional_fields(at, entry);
         }
         self.copied.contents.bodies.entries[entry as usize] = match record.body {
             LocalBody::Open => unreachable!("an open follows nothing"),
@@ -297,13 +297,15 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         };
     }
 
-    fn extra(&self, at: Ref, body: LocalBody) -> Option<Says> {
-        if let LocalBody::Receive { .. } = body {
-            return None;
-        }
-        match self.lattice.store().whole(at)?.body {
+    fn copy_optional_fields(&mut self, at: Ref, entry: u32) {
+        let Some(block) = self.lattice.store().whole(at) else { return };
+        self.copied.contents.send_fields.add(entry, &block.body);
+        let says = match block.body {
             Body::Close(order) => Some(Says::Close(*order)),
             other => other.purpose().map(Says::Purpose),
+        };
+        if let Some(says) = says {
+            extras::add(&mut self.copied.contents.extras, entry, says);
         }
     }
 
@@ -393,6 +395,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         let proofs = proofs.into_iter().map(|proof| proof.expect("an aggregate names the heads it proves")).collect();
         let mut contents = Contents { table, sources, proofs, ..contents };
         extras::sort(&mut contents.extras);
+        contents.send_fields.sort();
         let renumber = |account: &mut u32| *account = places[*account as usize];
         contents.bodies.accounts = places.len() as u32;
         contents.bodies.segments.iter_mut().for_each(|segment| renumber(&mut segment.account));

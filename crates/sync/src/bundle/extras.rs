@@ -14,6 +14,11 @@ use super::graph::{Hashed, Target};
 /// The entry that holds the place of a `close`. Like a `close`, a mint names no other entry and no payee.
 pub(super) const CLOSE_ENTRY: Entry = Entry::Mint { amount: 1 };
 
+/// In the place of a discharge's retry, the numbers that no retry can be stand for the other purposes that name a send.
+const WAIVES: u64 = 1 << 32;
+const REFUNDS: u64 = WAIVES + 1;
+const RETURNS: u64 = WAIVES + 2;
+
 /// What the entries from `first` to `last` say. Only a name, which a round of grants shares, may cover several.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Extra {
@@ -91,7 +96,7 @@ impl Model {
         } else if self.is_close.code(coder, matches!(extra.says, Says::Close(_))) {
             extra.says = Says::Close(self.order(coder, &extra.says));
         } else {
-            extra.says = Says::Purpose(self.repayment(coder, &extra.says)?);
+            extra.says = Says::Purpose(self.naming_send(coder, &extra.says)?);
         }
 
         if last >= bodies.entries.len() as u64 {
@@ -118,11 +123,14 @@ impl Model {
         order
     }
 
-    /// A discharge is coded as a repayment with a face of zero, and then its retry.
-    fn repayment(&mut self, coder: &mut impl Coder, says: &Says) -> Result<Purpose, Error> {
+    /// Any purpose but a repayment is coded as one with a face of zero, and then a retry or the number of its kind.
+    fn naming_send(&mut self, coder: &mut impl Coder, says: &Says) -> Result<Purpose, Error> {
         let (mut send, face, retry) = match says {
             Says::Purpose(Purpose::Repays { send, face }) => (*send, face.cents(), 0),
-            Says::Purpose(Purpose::Discharges(discharge)) => (discharge.loser, 0, discharge.retry),
+            Says::Purpose(Purpose::Discharges(discharge)) => (discharge.loser, 0, discharge.retry.into()),
+            Says::Purpose(Purpose::Waives(loser)) => (*loser, 0, WAIVES),
+            Says::Purpose(Purpose::Refunds(sale)) => (*sale, 0, REFUNDS),
+            Says::Purpose(Purpose::Returns(send)) => (*send, 0, RETURNS),
             _ => (BlockId::FIRST, 0, 0),
         };
         bytes(coder, &mut send.account.0);
@@ -131,8 +139,14 @@ impl Model {
         if let Ok(face) = Amount::try_from(self.numbers.code(coder, face)) {
             return Ok(Purpose::Repays { send, face });
         }
-        let retry = self.numbers.code(coder, retry.into()).try_into().map_err(|_| Error::Corrupt)?;
-        Ok(Purpose::Discharges(Discharge { loser: send, retry }))
+        Ok(match self.numbers.code(coder, retry) {
+            WAIVES => Purpose::Waives(send),
+            REFUNDS => Purpose::Refunds(send),
+            RETURNS => Purpose::Returns(send),
+            retry => {
+                Purpose::Discharges(Discharge { loser: send, retry: retry.try_into().map_err(|_| Error::Corrupt)? })
+            }
+        })
     }
 }
 

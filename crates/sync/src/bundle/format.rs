@@ -9,21 +9,27 @@ use super::contents::{
 use super::pointers::Pointers;
 use super::{Error, LONGEST_SEGMENT, anchors, extras, heap};
 
-/// The first byte of a bundle of ordinary blocks.
+/// The first byte of a bundle of ordinary blocks. Each higher version has one more part at its end.
 const PLAIN: u8 = 1;
-/// The first byte of a bundle that ends with a list of [`extras`].
+/// It has a list of [`extras`].
 const WITH_EXTRAS: u8 = 2;
+/// It has [order tags and due dates](super::send_fields) too.
+const WITH_SEND_FIELDS: u8 = 3;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
 const ITEMS_A_BLOCK: usize = 16;
 
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
-    let has_extras = !contents.extras.is_empty();
-    code(&mut rest, &mut contents, has_extras, Budget::of(usize::MAX, usize::MAX)).expect("a draft is well formed");
+    let version = match (contents.extras.len(), contents.send_fields.spans()) {
+        (0, 0) => PLAIN,
+        (_, 0) => WITH_EXTRAS,
+        _ => WITH_SEND_FIELDS,
+    };
+    code(&mut rest, &mut contents, version, Budget::of(usize::MAX, usize::MAX)).expect("a draft is well formed");
     let rest = rest.finish();
     let padding = contents.items().div_ceil(ITEMS_A_BYTE).saturating_sub(bodies.len() + rest.len());
-    let mut bytes = vec![if has_extras { WITH_EXTRAS } else { PLAIN }];
+    let mut bytes = vec![version];
     for part in [&vec![0; padding], &bodies] {
         put_length(&mut bytes, part.len());
         bytes.extend(part);
@@ -35,9 +41,8 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
 pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Result<Contents, Error> {
     let most_heap = most_heap.saturating_sub(heap::FIXED);
     let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
-    let (has_extras, mut rest) = match bytes {
-        [PLAIN, rest @ ..] => (false, rest),
-        [WITH_EXTRAS, rest @ ..] => (true, rest),
+    let (version, mut rest) = match bytes {
+        [version @ PLAIN..=WITH_SEND_FIELDS, rest @ ..] => (*version, rest),
         _ => return Err(Error::Corrupt),
     };
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
@@ -49,13 +54,14 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let entries = bodies.entries.len();
     budget.spend(entries, entries * heap::ENTRY + (entries * heap::HASHING).max(bytes.len()))?;
     let mut contents = Contents { bodies, ..Contents::default() };
-    code(&mut Reader::new(rest), &mut contents, has_extras, budget)?;
+    code(&mut Reader::new(rest), &mut contents, version, budget)?;
     Ok(contents)
 }
 
 /// Everything but the bodies, which both ends know by now.
-fn code(coder: &mut impl Coder, contents: &mut Contents, has_extras: bool, mut budget: Budget) -> Result<(), Error> {
-    let Contents { table, bodies, bases, sources, checkpoints, anchors, proofs, aggregates, extras } = contents;
+fn code(coder: &mut impl Coder, contents: &mut Contents, version: u8, mut budget: Budget) -> Result<(), Error> {
+    let Contents { table, bodies, bases, sources, checkpoints, anchors, proofs, aggregates, extras, send_fields } =
+        contents;
     table.code(coder, &mut budget)?;
     if table.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
@@ -105,9 +111,12 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, has_extras: bool, mut b
         pointers.heads(coder, &mut budget, other_heads, heap::AGGREGATED_POINTER)?;
         budget.spend(other_heads.len() * ITEMS_A_PAIRING, heap::AGGREGATE)
     })?;
-    if has_extras {
+    if version >= WITH_EXTRAS {
         let mut model = extras::Model::default();
         budget.list(coder, extras, heap::EXTRA, |coder, _, extra| model.code(coder, bodies, extra))?;
+    }
+    if version >= WITH_SEND_FIELDS {
+        send_fields.code(coder, &mut budget, bodies)?;
     }
     Ok(coder.check()?)
 }

@@ -8,6 +8,7 @@ use kestrel_lattice::{
 use super::Error;
 use super::contents::{AggregateStub, CheckpointStub, NONE, Place, spans};
 use super::extras::{self, Extra, Says};
+use super::send_fields::SendFields;
 use crate::budget::Load;
 
 /// The search for an entry's segment starts at most so many entries before it.
@@ -30,6 +31,7 @@ pub(super) struct Graph {
     pub proofs: Vec<StoredProof>,
     pub aggregates: Vec<AggregateStub<Target>>,
     pub extras: Vec<Extra>,
+    pub send_fields: SendFields,
 }
 
 #[derive(Debug)]
@@ -244,7 +246,15 @@ impl Hashed {
         let body = match cursor.entry(&self.graph) {
             Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)?, purpose },
             Entry::Send { to, amount: cents, minute } => {
-                Body::Send { to: self.graph.accounts[to as usize].address, amount: amount(cents)?, minute, purpose }
+                let (tag, due) = (self.graph.send_fields.tag(cursor.next), self.graph.send_fields.due(cursor.next));
+                Body::Send {
+                    to: self.graph.accounts[to as usize].address,
+                    amount: amount(cents)?,
+                    minute,
+                    purpose,
+                    tag,
+                    due,
+                }
             }
             Entry::Receive { .. } | Entry::ReceiveOutside => {
                 Body::Receive { source: self.id(cursor.source(&self.graph).expect("a receive has a source")) }

@@ -42,11 +42,13 @@ pub(super) const LEDGER_SIGNATURE: usize = 112;
 pub(super) const AGGREGATE: usize = 160;
 /// With the room to spare in a list that grows.
 pub(super) const EXTRA: usize = 256;
+/// An order tag, or a due date that consecutive sends share. Likewise.
+pub(super) const SPAN: usize = 36;
 
 impl Contents {
     /// No less than a reader will estimate, whichever heads are aggregated.
     pub fn heap(&self) -> usize {
-        let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, extras, .. } = self;
+        let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, extras, send_fields, .. } = self;
         let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
         let aggregated: usize = aggregates.iter().map(|stub| stub.other_heads.len()).sum();
         let signatures =
@@ -63,6 +65,7 @@ impl Contents {
         let bytes = entries * 4 + sends * 12 + segments * 136 + opens * 200 + aggregates * 50;
         let bytes = bytes + checkpoints.len() * 24 + starts * 48 + signed * 64;
         let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40 + extras.len() * 128;
+        let bytes = bytes + send_fields.spans() * 16;
 
         let names = segments * SEGMENT
             + known * ACCOUNT
@@ -77,7 +80,8 @@ impl Contents {
             + starts * CHAIN_START
             + signed * LEDGER_SIGNATURE
             + aggregates * AGGREGATE
-            + extras.len() * EXTRA;
+            + extras.len() * EXTRA
+            + send_fields.spans() * SPAN;
         FIXED + (entries * ENTRY + (entries * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
     }
 }

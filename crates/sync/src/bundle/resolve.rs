@@ -49,6 +49,7 @@ impl Decoded {
             proofs,
             aggregates,
             extras,
+            send_fields,
         } = self.0;
         let mut finder = Finder {
             lattice,
@@ -90,6 +91,7 @@ impl Decoded {
             proofs,
             aggregates,
             extras,
+            send_fields,
         }))
     }
 }

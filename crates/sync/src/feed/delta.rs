@@ -136,6 +136,7 @@ struct Models {
     claim_gap: Number,
     depth: Number,
     is_signed: Bit,
+    has_tag: Bit,
 }
 
 impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
@@ -192,8 +193,8 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
 
     fn sends(&mut self, pending: &mut Pending) -> Option<()> {
         let sends = take(pending, |block| match block.body {
-            Body::Send { to, amount, minute, purpose: None } => {
-                Some((self.name(&block.account)?, self.name(&to)?, u64::from(amount), minute))
+            Body::Send { to, amount, minute, purpose: None, tag, due: None } => {
+                Some((self.name(&block.account)?, self.name(&to)?, u64::from(amount), minute, tag))
             }
             _ => None,
         });
@@ -202,7 +203,7 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
         let low_bits = self.bits.saturating_sub(count.max(1).ilog2() + 1);
         let mut bucket = 0u64;
         for index in 0..count {
-            let (payer, payee, amount, minute) = sends.get(index).copied().unwrap_or_default();
+            let (payer, payee, amount, minute, tag) = sends.get(index).copied().unwrap_or_default();
             let gap = payer.bucket.saturating_sub(bucket);
             let high = self.models.payer_gap.code(&mut self.coder, gap >> low_bits);
             let low = self.coder.below(1 << low_bits, gap % (1 << low_bits));
@@ -210,10 +211,17 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
             let payer = self.account_in(bucket, payer)?;
             let payee = self.account(payee)?;
             let (amount, minute) = (self.amount(amount)?, self.minute(minute)?);
-            let lattice = self.past.lattice;
-            self.append(lattice.address(payer), Body::send(lattice.address(payee), amount, minute))?;
+            let (tag, lattice) = (self.tag(tag), self.past.lattice);
+            self.append(lattice.address(payer), Body::send(lattice.address(payee), amount, minute).with_tag(tag))?;
         }
         Some(())
+    }
+
+    fn tag(&mut self, tag: Option<u16>) -> Option<u16> {
+        if !self.models.has_tag.code(&mut self.coder, tag.is_some()) {
+            return None;
+        }
+        Some(self.coder.below(1 << 16, tag.unwrap_or(0).into()) as u16)
     }
 
     fn recent_claims(&mut self, pending: &mut Pending) -> Option<()> {
@@ -544,5 +552,25 @@ mod tests {
             }
         }
         world.push(1);
+    }
+
+    #[test]
+    fn a_delta_brings_optional_fields_and_a_tag_takes_few_bytes() {
+        let [plain, tagged] = [false, true].map(|has_tags| {
+            let mut town = kestrel_lattice::town::Town::new(&[500, 500]);
+            town.anchor();
+            let mut reader = Lattice::new(town.fixture.network.clone(), town.lattice.store().clone());
+            for number in 0..60 {
+                town.sign(2, send(town.heads[1].account, 1).with_tag(has_tags.then_some(number * 1000)));
+            }
+            town.send_with_optional_fields(1);
+            town.anchor();
+            let after = reader.last_checkpoint().0;
+            let bytes = encode(&town.lattice, after, town.lattice.last_checkpoint().0).unwrap();
+            admit(&mut reader, after, &bytes).unwrap();
+            assert_eq!(reader.digest(), town.lattice.digest());
+            bytes.len()
+        });
+        assert!(tagged <= plain + 60 * 2 + 8, "{tagged} against {plain}");
     }
 }

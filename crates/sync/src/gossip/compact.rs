@@ -26,6 +26,7 @@ pub struct CompactRun {
 enum CompactBody {
     Send { to: ShortAddress, amount: Amount, minute: u32 },
     Receive { from: ShortAddress, seq: u32 },
+    TaggedSend { to: ShortAddress, amount: Amount, minute: u32, tag: [u8; 2] },
 }
 
 /// The blocks of the compact runs that came earlier in the same message, which are not in the lattice yet.
@@ -41,8 +42,14 @@ impl CompactRun {
                 && guess(lattice, &shorten(address)) == Some(*address)
         };
         let compact = |body: &Body| match *body {
-            Body::Send { to, amount, minute, purpose: None } => (guess(lattice, &shorten(&to)) == Some(to))
-                .then(|| CompactBody::Send { to: shorten(&to), amount, minute }),
+            Body::Send { to, amount, minute, purpose: None, tag, due: None }
+                if guess(lattice, &shorten(&to)) == Some(to) =>
+            {
+                Some(match tag {
+                    None => CompactBody::Send { to: shorten(&to), amount, minute },
+                    Some(tag) => CompactBody::TaggedSend { to: shorten(&to), amount, minute, tag: tag.to_le_bytes() },
+                })
+            }
             Body::Receive { source } => (is_plain(&source.account) && lattice.find(&source).is_some())
                 .then(|| CompactBody::Receive { from: shorten(&source.account), seq: source.seq }),
             Body::Open(_) | Body::Mint { .. } | Body::Send { .. } | Body::Close(_) => None,
@@ -65,6 +72,9 @@ impl CompactRun {
         for body in &self.bodies {
             let body = match *body {
                 CompactBody::Send { to, amount, minute } => Body::send(guess(lattice, &to)?, amount, minute),
+                CompactBody::TaggedSend { to, amount, minute, tag } => {
+                    Body::send(guess(lattice, &to)?, amount, minute).with_tag(Some(u16::from_le_bytes(tag)))
+                }
                 CompactBody::Receive { from, seq } => {
                     Body::Receive { source: earlier.at(lattice, guess(lattice, &from)?, seq)? }
                 }
@@ -93,4 +103,24 @@ fn shorten(address: &Address) -> ShortAddress {
 fn guess(lattice: &Lattice<impl BlockStore>, start: &[u8]) -> Option<Address> {
     let mut accounts = lattice.accounts_starting(start);
     accounts.next().filter(|_| accounts.next().is_none()).map(|account| lattice.address(account))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::town::Town;
+
+    use super::*;
+
+    #[test]
+    fn a_compact_run_keeps_an_order_tag_and_any_other_optional_field_goes_whole() {
+        let mut town = Town::new(&[50]);
+        for id in town.send_with_optional_fields(1) {
+            let block = town.lattice.block(town.at(&id));
+            let is_compact = block.body.purpose().is_none() && block.body.due().is_none();
+            let run = Run::with_proof(block, Some(Proof::Signed(town.keys[1].sign_block(&id))));
+            let compact = CompactRun::of(&town.lattice, &run);
+            let expanded = compact.map(|it| it.expand(&town.lattice, &id.account.0, id.seq, &mut Earlier::default()));
+            assert_eq!(expanded, is_compact.then_some(Some(run)));
+        }
+    }
 }

@@ -152,7 +152,7 @@ impl<'a, S: BlockStore> FullView<'a, S> {
             amount,
             minute,
             repays: Repayment::of(lattice.purpose(at)),
-            is_discharge: payee == fields.account && lattice.block(at).body.is_discharge(),
+            is_discharge: payee == fields.account && lattice.block(at).body.is_declaration(),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             confirmed: None,
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),

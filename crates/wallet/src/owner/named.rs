@@ -19,7 +19,7 @@ impl Owner {
         let body = if to == self.address {
             Body::Mint { amount, purpose }
         } else {
-            Body::Send { to, amount, minute, purpose }
+            Body::Send { to, amount, minute, purpose, tag: None, due: None }
         };
         self.pay_with_purpose(view, body, Some(request))
     }

@@ -186,7 +186,7 @@ impl Owner {
 
     fn repayment(&self, view: &dyn View, head: BlockId, debt: &Liability, amount: Amount) -> LogEntry {
         let purpose = Some(Box::new(Purpose::Repays { send: debt.send, face: debt.face }));
-        let body = Body::Send { to: debt.to, amount, minute: REPAYMENT_MINUTE, purpose };
+        let body = Body::Send { to: debt.to, amount, minute: REPAYMENT_MINUTE, purpose, tag: None, due: None };
         self.sign(view, Block::after(&head, body), None, None)
     }
 }

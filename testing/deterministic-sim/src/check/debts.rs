@@ -171,7 +171,7 @@ pub(super) fn priced(block: &Block) -> Option<(Price, u64)> {
     let Body::Send { to, amount, .. } = block.body else { return None };
     let face = match block.body.purpose() {
         Some(Purpose::Repays { face, .. }) => face,
-        Some(Purpose::Discharges(_)) => return None,
+        Some(Purpose::Discharges(_) | Purpose::Waives(_)) => return None,
         Some(purpose) if is_forfeit_payout(&purpose) => return None,
         _ => amount,
     };
