@@ -5,6 +5,7 @@ mod voided;
 use std::collections::BTreeMap;
 
 use kestrel_agency::Money;
+use kestrel_agency::Money;
 use kestrel_agency::cash_out::{CashBook, Redemption, Withheld};
 use kestrel_agency::ending::recallable;
 use kestrel_lattice::debts::{Debts, WriteOff};
@@ -24,8 +25,8 @@ fn retire(town: &mut Town, redemption: &Redemption, tag: u32) -> BlockId {
 /// The cents that are owed and redeemed, by a book that has followed the chain a block at a time.
 fn totals(town: &Town, book: &mut CashBook) -> (u64, u64) {
     while !book.update(&town.lattice, 1) {}
-    let money = book.money(&town.lattice);
-    assert_eq!(money, CashBook::whole(&town.lattice).money(&town.lattice));
+    let money = Money::with_cash(&town.lattice, book);
+    assert_eq!(money, Money::with_cash(&town.lattice, &CashBook::whole(&town.lattice)));
     let Money { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed } = money;
     assert_eq!(issued, reserve + settled + provisional + unclaimed + forfeited + redeemed);
     (owed, redeemed)
@@ -74,7 +75,7 @@ fn a_short_retirement_counts_only_as_far_as_it_was_funded() {
     assert_eq!(totals(&town, &mut book), (0, reserve));
     town.anchor();
     assert_eq!(totals(&town, &mut book), (0, reserve));
-    assert_eq!(book.money(&town.lattice).unclaimed, 7);
+    assert_eq!(Money::with_cash(&town.lattice, &book).unclaimed, 7);
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! | `readiness` | May she sign? |
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
+//! | [`cash_out`] | What does it say that stalls have handed in, and are owed? |
 //! | [`succession`] | Which accounts share their money through closings? |
 //! | [`note`] | Which request is a payment for, and what did its payer say? |
 //! | `owner::repaying` | What does she owe, and what should she repay now? |
@@ -22,6 +23,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod advice;
+pub mod cash_out;
 mod claims;
 pub mod full;
 pub mod history;

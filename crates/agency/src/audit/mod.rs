@@ -247,7 +247,7 @@ impl Audit {
             checkpoint: lattice.last_checkpoint(),
             uncounted: lattice.pending_checkpoints().count(),
             unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
-            money: self.cash.audited_money(lattice),
+            money: Money::audited(lattice, &self.cash),
             unanchored: crate::money::unanchored_mints(lattice),
             voided: self.cash.voided(),
         }

@@ -11,14 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref};
-use kestrel_wallet::Order;
-use kestrel_wallet::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 
-use crate::money::unanchored_mints;
-use crate::{Money, sum, sure_reserve};
+use crate::Order;
+use crate::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 
-/// Its first byte is that of no [`crate::grants::Kind`].
-pub(crate) const SERIES: Series = Series(*b"\x03kestrel retires money..");
+/// Its first byte is that of no programme or mint.
+pub const SERIES: Series = Series(*b"\x03kestrel retires money..");
 
 /// The tag of a batch that was settled in some other way, and has no file.
 pub const SETTLED: u32 = 0;
@@ -31,6 +29,15 @@ type Key = (Address, u32);
 
 /// By a batch's number, its tag and a stall, the cents that it has retired and that its file has left out.
 pub type Withheld = BTreeMap<(u32, u32, Address), u64>;
+
+/// What only the office's books know of the files for the bank. Without it, every voided sum counts as one that may be owed.
+#[derive(Debug, Clone, Default)]
+pub struct BankFiles {
+    /// What they have left out.
+    pub withheld: Withheld,
+    /// The tags of the batches for which that is known to be complete.
+    pub originals: BTreeSet<u32>,
+}
 
 /// What a batch has for one stall, in cents.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -81,7 +88,7 @@ pub struct Batch {
 }
 
 /// An index of the agency's winning chain.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct CashBook {
     /// The last block that has been read.
     head: Option<BlockId>,
@@ -304,28 +311,18 @@ impl CashBook {
         self.redemptions.get(key).map_or(0, |redemption| redemption.amount.cents())
     }
 
-    /// The same as [`Self::money`], but all that a block which is not final has brought to the reserve, sent or retired is provisional.
-    pub fn audited_money(&self, lattice: &Lattice<impl BlockStore>) -> Money {
-        let mut money = self.money(lattice);
-        let reserve = sure_reserve(lattice).saturating_sub(unanchored_mints(lattice));
-        money.provisional += money.reserve - reserve;
-        money.reserve = reserve;
-        for at in lattice.unclaimed_sends().filter(|at| !lattice.status(*at).is_final) {
-            let name = AgencyPayment::at(lattice, at).and_then(|payment| payment.name);
-            let is_retirement = name.is_some_and(|name| name.series == SERIES);
-            let part = if is_retirement { &mut money.redeemed } else { &mut money.unclaimed };
-            let moved = lattice.moved(at).min(*part);
-            *part -= moved;
-            money.provisional += moved;
-        }
-        money
+    /// The cents that the batches have taken out of the reserve.
+    pub fn redeemed(&self, lattice: &Lattice<impl BlockStore>) -> u64 {
+        sum(self.batches.iter().map(|batch| batch.moved(lattice)))
     }
 
-    /// Where all the money is.
-    pub fn money(&self, lattice: &Lattice<impl BlockStore>) -> Money {
-        let (money, redeemed) = (Money::of(lattice), sum(self.batches.iter().map(|batch| batch.moved(lattice))));
-        let owed = sum(self.owed(&Withheld::new()).iter().map(|redemption| redemption.amount.cents()));
-        Money { unclaimed: money.unclaimed.saturating_sub(redeemed), redeemed, owed, ..money }
+    /// The cents that must stay in the reserve for stalls, whether or not a person has yet to decide about them.
+    /// What was handed in before an upgrade is left out, since it may have been paid by hand.
+    pub fn kept_for_stalls(&self, lattice: &Lattice<impl BlockStore>, files: &BankFiles) -> u64 {
+        let mut owed = self.owed(&files.withheld);
+        owed.retain(|redemption| !redemption.may_be_settled(lattice));
+        owed.extend(self.doubtful_sums(&files.withheld, &files.originals).iter().map(|sum| sum.held));
+        sum(owed.iter().map(|redemption| redemption.amount.cents()))
     }
 
     fn read_claim(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref) {
@@ -381,8 +378,12 @@ impl CashBook {
 }
 
 /// All the keys of one retirement address.
-pub(crate) fn keys_of(stall: Address) -> RangeInclusive<Key> {
+pub fn keys_of(stall: Address) -> RangeInclusive<Key> {
     (stall, 0)..=(stall, u32::MAX)
+}
+
+fn sum(cents: impl IntoIterator<Item = u64>) -> u64 {
+    cents.into_iter().fold(0, u64::saturating_add)
 }
 
 fn overpaid(balance: &i128) -> u64 {
@@ -422,6 +423,6 @@ fn blocks_before_any_handover(lattice: &Lattice<impl BlockStore>) -> u32 {
 }
 
 /// The last such checkpoint, if there has been a handover. An honest retirement after it may be of a hand-in that is now void.
-pub(crate) fn last_before_any_handover(network: &Network) -> Option<u64> {
+pub fn last_before_any_handover(network: &Network) -> Option<u64> {
     network.successors().iter().map(|successor| successor.after).min()
 }
