@@ -395,7 +395,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The promises and overload, late in the round](promise-check-14.md) |
 | | [Compensation spent what was owed to a stall](compensation-from-a-stalls-cash.md) |
 | | [Damaged data was given out as files](files-from-damaged-data.md) |
-| | [Open: a grant that is signed again spends what a stall is owed](grant-signed-again-from-a-stalls-cash.md) |
+| | [A grant that was signed again spent what a stall was owed](grant-signed-again-from-a-stalls-cash.md) |
+| | [One function decides every send of the agency's](one-check-of-sends.md) |
 | | [A round paid a stolen phone whose closing waited](grant-to-a-stolen-phone.md) |
 | | [Confirming a row overrode holds that nobody had seen](holds-that-were-not-shown.md) |
 | | [An old code got no warning, and a paid sale was called unpaid](old-code-and-pointed-out-payment.md) |

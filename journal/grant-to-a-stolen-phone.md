@@ -17,3 +17,5 @@ A second independent test found three gaps, which are open, and no cure was trie
 - A closing to the agency holds no compensation either (`compensation_pays_a_phone_whose_closing_to_the_agency_waits`).
 - An agency that has lost its folder and guard learns of waiting orders only over a direct link to the ledger. Through a kiosk it catches up without them, and pays. That has no test in CI.
 - An order that has lapsed, since its heir was closed first, refuses every run until it is given again (`lapsed_order_stops_compensation`). This fix caused that. We kept the fix, since a new order ends the wait, and a thief's spending is final.
+
+All of these have since been fixed by [one check of every send](one-check-of-sends.md).

@@ -286,7 +286,9 @@ def lapsed_order_stops_compensation(binary: Path, trigger: bool) -> tuple[bool, 
         closing = f"closings/{office.address('stall')}"
         need(lambda: office.get("agency", closing).get("state") in ("closed", "lapsed"), "end of the order")
         paid = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status == 200, 60)
-        return paid.status == 200, f"compensation gets {paid}"
+        has_lapsed = office.get("agency", closing)["state"] == "lapsed"
+        seen = (paid.json().get("payments"), [it["code"] for it in paid.json().get("held", [])])
+        return seen == ((0, ["closing-lapsed"]) if has_lapsed else (1, [])), f"compensation gets {paid}"
 
 
 @case

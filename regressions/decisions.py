@@ -26,10 +26,10 @@ def doubts(office: Programme) -> list[tuple[str, str]]:
     return [(it["household"]["details"]["name"], it["twin"] and it["twin"]["details"]["name"]) for it in listed]
 
 
-def pay_register(office: Programme) -> int:
+def pay_register(office: Programme, *flags: str) -> int:
     """Pays 50.00 a household, as the Grants page does, and returns the cents paid."""
     file = done(office, "GET export/grants.csv?each=5000").body
-    need(lambda: office.grants(file, "May food", "--pay", "--skip-faults").returncode == 0, "round")
+    need(lambda: office.grants(file, "May food", "--pay", "--skip-faults", *flags).returncode == 0, "round")
     return sum(it["cents"] for it in done(office, "GET programmes").json()["programmes"])
 
 
@@ -88,7 +88,8 @@ def decision_that_names_no_twin_covers_one_that_came_later(binary: Path, trigger
             doubts(office)
         answers = [call(office, f"POST households/{second}/decision", {"pay": True}).status for _ in range(2)]
         carry_list(office, "hill")
-        paid = pay_register(office)
+        # Her first phone is held back as lost. Confirming pays no doubtful row.
+        paid = pay_register(office, "--confirm", "3-4")
         is_well = paid == 5000 and answers == [422 if trigger else 200] * 2
         return is_well, f"it was shown {shown}, its decision and a retry got {answers}, and she got {paid}"
 

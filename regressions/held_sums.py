@@ -218,7 +218,7 @@ def round_pays_a_stolen_phone_whose_closing_waits(binary: Path, trigger: bool) -
 
 
 @case
-def so_does_it_if_the_agency_is_the_heir(binary: Path, trigger: bool) -> tuple[bool, str]:
+def round_pays_a_phone_whose_closing_to_the_agency_waits(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A closing that is no recall is beyond the day's quota. With the trigger its heir is the agency."""
     with Programme(binary) as office:
         office.stop("ledger")
@@ -229,7 +229,7 @@ def so_does_it_if_the_agency_is_the_heir(binary: Path, trigger: bool) -> tuple[b
         need(lambda: done(office, "POST closings", order).json()["state"] == "over-quota", "the ledger's answer")
         file = f"address,cents\n{stolen},5000\n".encode()
         held = [it["code"] for it in done(office, "POST grants/check?programme=June", file).json()["faults"]]
-        return bool(held), f"the dry run holds {held}"
+        return held == ["closing-waits"], f"the dry run holds {held}"
 
 
 @case

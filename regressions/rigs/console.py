@@ -72,6 +72,12 @@ def carry_list(office: Programme, kiosk: str = "kiosk") -> None:
     done(office, "POST households", done(office, "POST enrolments/list", at=kiosk).body)
 
 
+def faults(office: Programme, file: str, programme: str) -> dict[int, str]:
+    """By line, the first reason for which a dry run would not pay a row."""
+    plan = done(office, f"POST grants/check?programme={programme}", file.encode()).json()
+    return {fault["line"]: fault["code"] for fault in plan["faults"]}
+
+
 def funded_phones(office: Programme, *names: str) -> None:
     """Starts these enrolled phones, and waits until each has a final grant of 50.00."""
     for name in names:

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::{Debt, Debts, forfeit_name, reimbursement_name};
 use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose};
+use kestrel_wallet::succession::{Stop, StoppedPhones};
 
 use crate::{Caps, Forfeit, sum};
 
@@ -114,9 +115,24 @@ impl Plan {
         plan
     }
 
+    /// Leaves out the payments to phones that a thief may have, and returns their payees, each with its reason and its cents.
+    /// The cases and the cost still count them, since they stay due.
+    pub fn hold_back(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        stopped: &StoppedPhones,
+    ) -> BTreeMap<Address, (Stop, u64)> {
+        let mut held = BTreeMap::new();
+        for (payee, cents) in self.payees() {
+            held.extend(stopped.of(lattice, &payee).map(|stop| (payee, (stop, cents))));
+        }
+        self.payments.retain(|payment| !matches!(payment, Body::Send { to, .. } if held.contains_key(to)));
+        held
+    }
+
     /// The sum of its payments.
     pub fn total(&self) -> u64 {
-        sum(self.cases.iter().map(|case| case.payable).chain([self.forfeits]))
+        sum(self.payees().into_values())
     }
 
     /// Whether it would take the spending past the budget.

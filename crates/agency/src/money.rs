@@ -73,7 +73,7 @@ pub fn sure_reserve(lattice: &Lattice<impl BlockStore>) -> u64 {
 }
 
 /// The cents minted by blocks that no checkpoint has yet.
-fn unanchored_mints(lattice: &Lattice<impl BlockStore>) -> u64 {
+pub(crate) fn unanchored_mints(lattice: &Lattice<impl BlockStore>) -> u64 {
     let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return 0 };
     let is_mint = |at: &Ref| matches!(lattice.fields(*at).body, LocalBody::Mint { .. });
     lattice.unanchored(agency).iter().copied().filter(is_mint).map(|at| lattice.moved(at)).sum()

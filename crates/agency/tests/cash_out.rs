@@ -5,7 +5,6 @@ mod voided;
 use std::collections::BTreeMap;
 
 use kestrel_agency::Money;
-use kestrel_agency::Money;
 use kestrel_agency::cash_out::{CashBook, Redemption, Withheld};
 use kestrel_agency::ending::recallable;
 use kestrel_lattice::debts::{Debts, WriteOff};

@@ -74,7 +74,7 @@ impl Agency {
             is_screened: false,
             unnamed_from: Some(self.first_seq),
             closings: self.closings(),
-            being_replaced: Default::default(),
+            stopped: Default::default(),
             minute: 0,
         };
         let record = self.record();

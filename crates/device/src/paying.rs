@@ -535,6 +535,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+        self.check_if_agencys_send(&entry)?;
         let is_receive = matches!(&entry, LogEntry::Signed { block, .. } if block.source_id().is_some());
         let id = self.log_signed(entry)?;
         self.insert_own_blocks(Some(id));

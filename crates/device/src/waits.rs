@@ -104,6 +104,7 @@ impl<D: Disk> Device<D> {
         if had_lost_chain || later.is_none() {
             account.earlier_finality.has_overruled = true;
             tracing::warn!("the owner has overruled the wait for the ledger");
+            self.overrule_lost_closing_orders();
         } else {
             tracing::warn!(block = ?later, "the owner has overruled the wait for a later block of hers");
             if let Some(wallet) = self.role.asking_wallet() {

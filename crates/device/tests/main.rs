@@ -6,6 +6,7 @@ mod closing;
 mod debts;
 mod golden;
 mod guard;
+mod issuing;
 mod known_faults;
 mod light;
 mod light_beliefs;

@@ -257,6 +257,11 @@ impl CashBook {
         balances
     }
 
+    /// Whether this is the [`retirement_address`] of an account that the agency has claimed a payment of.
+    pub fn is_retirement_address(&self, address: &Address) -> bool {
+        self.stalls.contains_key(address)
+    }
+
     /// The earliest first.
     pub fn batches(&self) -> &[Batch] {
         &self.batches

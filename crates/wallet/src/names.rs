@@ -178,6 +178,16 @@ impl NameIndex {
         None
     }
 
+    /// How many payments may have to be signed again.
+    pub fn lost_count(&self) -> usize {
+        self.lost.len()
+    }
+
+    /// Puts the payment that [`Self::next_lost`] has just given behind the others.
+    pub fn defer_lost(&mut self) {
+        self.lost.rotate_left(self.lost.len().min(1));
+    }
+
     /// Whether the winning branch has, since the fork, made as many payments to a payee's succession and its twins as have been lost.
     fn has_paid_succession(
         &self,
@@ -266,7 +276,8 @@ impl NameIndex {
                 lost.push((payment, fork_seq));
             }
         }
-        lost.sort_by_key(|(payment, _)| payment.to != agency);
+        // A retirement's address has no account. It comes before the grants, since it spends what those must leave for stalls.
+        lost.sort_by_key(|(payment, _)| (payment.to != agency, lattice.height(payment.to) > 0));
         lost
     }
 }

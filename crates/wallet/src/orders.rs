@@ -42,6 +42,9 @@ pub enum Refusal {
     /// The agency has closed the account.
     #[error("the agency has closed this account, and its money has gone to its heir; nothing was paid")]
     Closed,
+    /// The payer is the agency, which may be paying a thief.
+    #[error("nothing was paid, since {0}")]
+    PayeeStopped(crate::succession::Stop),
     /// The block could not be made durable.
     #[error("this device's storage is full; nothing was paid")]
     StorageFull,

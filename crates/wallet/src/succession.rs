@@ -58,3 +58,53 @@ impl Succession {
         Self { heirs, others }
     }
 }
+
+/// Why the agency pays an account nothing for now: somebody other than its owner may have the phone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    /// It is ordered closed, and is still open.
+    #[error(
+        "the ledger has yet to close that account or its heir, so whoever has its phone could spend the money: pay once it is closed"
+    )]
+    ClosingWaits,
+    /// That order will never be carried out.
+    #[error(
+        "the order to close that account or its heir has lapsed, so whoever has its phone could spend the money: give the order again, with an heir that is open"
+    )]
+    ClosingLapsed,
+    /// A household has enrolled a replacement for it, or its closing waits for approval.
+    #[error(
+        "the phone of that account or of its heir is reported lost, so whoever has it could spend the money: approve its closing, or decide about its replacement on the console's Households page"
+    )]
+    ReportedLost,
+}
+
+impl Stop {
+    /// Its name over HTTP.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::ClosingWaits => "closing-waits",
+            Self::ClosingLapsed => "closing-lapsed",
+            Self::ReportedLost => "reported-lost",
+        }
+    }
+}
+
+/// The accounts that have a [`Stop`].
+#[derive(Debug, Clone, Default)]
+pub struct StoppedPhones(pub BTreeMap<Address, Stop>);
+
+impl StoppedPhones {
+    /// That of the account at which a payment to this payee would end: its own, or that of its last heir.
+    pub fn of(&self, lattice: &Lattice<impl BlockStore>, payee: &Address) -> Option<Stop> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let heirs = Succession::of(lattice, &OrderedClosings::default(), payee).heirs;
+        let recipient = heirs.last().unwrap_or(payee);
+        if lattice.is_closed(recipient) {
+            return None;
+        }
+        self.0.get(recipient).copied()
+    }
+}

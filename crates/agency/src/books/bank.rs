@@ -6,7 +6,7 @@ use kestrel_lattice::Address;
 use rusqlite::{OptionalExtension, params};
 
 use super::{Books, Error, Household, Result, Status, spelling};
-use crate::cash_out::{Batch, DoubtfulSum, Payout, Withheld};
+use crate::cash_out::{BankFiles, Batch, DoubtfulSum, Payout, Withheld};
 use crate::spreadsheet::{self, Spreadsheet};
 
 impl Household {
@@ -130,6 +130,11 @@ impl Books {
     pub fn originals(&self) -> Result<BTreeSet<u32>> {
         self.check_integrity("originals")?;
         Ok(BTreeSet::from_iter(self.list("SELECT tag FROM originals", [], |row| row.get(0))?))
+    }
+
+    /// That, with [`Self::withheld`].
+    pub fn bank_files(&self) -> Result<BankFiles> {
+        Ok(BankFiles { withheld: self.withheld()?, originals: self.originals()? })
     }
 
     /// Records a person's word on whether the stall has had that cash.

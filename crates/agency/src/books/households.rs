@@ -152,7 +152,7 @@ impl Books {
     }
 
     /// The twin is the old phone, unless it has itself replaced one, and was enrolled later.
-    fn replacement(&self, doubtful: &Entry, twin: &Entry) -> Result<Option<Replacement>> {
+    pub(super) fn replacement(&self, doubtful: &Entry, twin: &Entry) -> Result<Option<Replacement>> {
         let mut closed = self.db.prepare_cached("SELECT 1 FROM closings WHERE address IN (?, ?)")?;
         if closed.exists([&doubtful.address, &twin.address])? {
             return Ok(None);

@@ -10,6 +10,7 @@
 //! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
 //! | `index`, `statuses` | what is derived from those: each account's details, and whether it is paid |
 //! | `households` | reading and searching the register |
+//! | `lost_phones` | the phones that are reported lost, and not yet ordered closed |
 //! | `kiosks` | the kiosks' names |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
@@ -26,6 +27,7 @@ mod households;
 mod index;
 mod kiosks;
 mod likeness;
+mod lost_phones;
 mod overpayments;
 mod proposals;
 mod records;

@@ -1,6 +1,7 @@
 //! Why a row, or a whole file, is not paid.
 
 use kestrel_lattice::Verdict;
+use kestrel_wallet::succession::Stop;
 
 /// Why a row is not paid.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -89,11 +90,9 @@ pub enum Fault {
     /// Its payee's line of heirs ends at the agency.
     #[error("held back, since that account or its heir is closed to the agency, so the grant would come straight back")]
     ClosedToAgency,
-    /// The account that would get the money is to be closed to another phone, and is still open.
-    #[error(
-        "held back, since the ledger has yet to close that account or its heir, so whoever has its phone could spend the grant: pay once it is closed"
-    )]
-    ClosingWaits,
+    /// A thief may have the phone that would get the money.
+    #[error("held back, since {0}")]
+    Stopped(Stop),
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -147,7 +146,7 @@ impl Fault {
             Self::LostRecords => "lost-records",
             Self::Overpaid(_) => "overpaid",
             Self::ClosedToAgency => "closed-to-agency",
-            Self::ClosingWaits => "closing-waits",
+            Self::Stopped(stop) => stop.code(),
             Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",

@@ -12,7 +12,7 @@ use std::str::FromStr;
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
-use kestrel_wallet::succession::{OrderedClosings, Succession};
+use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
 use super::{Fault, Grant, Name};
 
@@ -46,8 +46,8 @@ pub struct Round {
     pub unnamed_from: Option<u32>,
     /// They count as if they were carried out.
     pub closings: OrderedClosings,
-    /// The accounts that those will close to another phone. Until then, a thief may spend what they get.
-    pub being_replaced: BTreeSet<Address>,
+    /// The phones that a thief may have.
+    pub stopped: StoppedPhones,
     /// This device's clock.
     pub minute: u32,
 }
@@ -159,9 +159,7 @@ impl Round {
             holds.push(Fault::ClosedToAgency);
         }
         holds.extend(self.overpaid.get(to).copied().map(Fault::Overpaid));
-        if self.being_replaced.contains(recipient) {
-            holds.push(Fault::ClosingWaits);
-        }
+        holds.extend(self.stopped.of(lattice, to).map(Fault::Stopped));
         holds
     }
 
@@ -341,6 +339,11 @@ impl<'a> Matching<'a> {
 }
 
 impl ConfirmedLines {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn contains(&self, line: u64) -> bool {
         self.0.iter().any(|lines| lines.contains(&line))
     }

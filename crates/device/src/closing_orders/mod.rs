@@ -4,8 +4,10 @@
 //! anchored. So a ledger that was restored, or has a new key, gets it again. A `close` carries its order, so any gateway does the
 //! same for a closing that a new ledger key has voided.
 //!
-//! The ledger tells the agency's node which orders its entries hold, so a node on an old disk learns of later ones.
+//! The ledger tells the agency's node which orders its entries hold, so a node on an old disk learns of later ones. A node with no
+//! uplink of its own asks through the mesh: see [`catch_up`].
 
+mod catch_up;
 mod files;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +18,9 @@ use kestrel_lattice::{
 };
 use kestrel_store::{Disk, Error};
 use kestrel_sync::Peer;
+use kestrel_wallet::succession::Stop;
 
+use self::catch_up::CatchUp;
 use self::files::{mend, read, save};
 use crate::any_role::AnyRole;
 use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
@@ -89,6 +93,7 @@ pub(crate) struct ClosingOrders {
     just_given: BTreeSet<Address>,
     /// On a gateway, its links to the ledger. On the ledger, its links to the agency's node.
     links: BTreeMap<Peer, Link>,
+    catch_up: CatchUp,
 }
 
 #[derive(Default)]
@@ -115,7 +120,8 @@ impl ClosingOrders {
         }
         // If the disk is full, the next order does this.
         _ = mend(disk);
-        let mut orders = Self::default();
+        let catch_up = CatchUp::open(disk, key.public() == *role.network().agency(), is_damaged);
+        let mut orders = Self { catch_up, ..Self::default() };
         trusted.into_iter().for_each(|order| orders.keep(order));
         Ok(orders)
     }
@@ -131,7 +137,7 @@ impl ClosingOrders {
         self.orders.get(&order.account).is_none_or(|held| order.replaces(held))
     }
 
-    pub fn receive<D: Disk>(
+    fn receive<D: Disk>(
         &mut self,
         role: &AnyRole<D>,
         cx: &mut Context<D>,
@@ -181,8 +187,21 @@ impl ClosingOrders {
     ) {
         let link = self.links.entry(peer).or_default();
         Arc::make_mut(&mut link.held).extend(held.iter().map(|it| (it.instruction.account, *it)));
+        // A full disk is no error, since the ledger says this again on every link.
+        self.learn(lattice, cx, &Vec::from_iter(held.iter().map(|it| it.instruction)));
+        let unconfirmed = held.iter().filter(|it| !it.is_confirmed).map(|it| self.orders[&it.instruction.account]);
+        send_orders(lattice, cx, peer, unconfirmed.collect());
+    }
+
+    /// Keeps those of the ledger's orders that are later than its own. Says whether they are durable.
+    fn learn<D: Disk>(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        cx: &mut Context<D>,
+        held: &[ClosingInstruction],
+    ) -> bool {
         let mut later = Vec::new();
-        for theirs in held.iter().map(|it| it.instruction) {
+        for &theirs in held {
             let (account, ours) = (theirs.account, self.orders.get(&theirs.account).copied());
             if ours.is_some_and(|ours| ours.order.heir != theirs.order.heir) {
                 self.corrected.insert(account);
@@ -193,10 +212,7 @@ impl ClosingOrders {
                 self.just_given.remove(&account);
             }
         }
-        // A full disk is no error, since the ledger says this again on every link.
-        if !later.is_empty() {
-            _ = save(cx, &Vec::from_iter(later.iter().map(|(theirs, _)| *theirs)));
-        }
+        let is_saved = later.is_empty() || save(cx, &Vec::from_iter(later.iter().map(|(theirs, _)| *theirs))).is_ok();
         for (theirs, ours) in later {
             self.keep(theirs);
             let was_just_given = self.just_given.remove(&theirs.account);
@@ -207,11 +223,10 @@ impl ClosingOrders {
                 self.just_given.remove(&ours.account);
             }
         }
-        let unconfirmed = held.iter().filter(|it| !it.is_confirmed).map(|it| self.orders[&it.instruction.account]);
-        send_orders(lattice, cx, peer, unconfirmed.collect());
+        is_saved
     }
 
-    pub fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
+    fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
         let AnyRole::Full(full) = role else { return };
         self.links.retain(|peer, _| cx.neighbours.contains_key(peer));
         if let Some(report) = full.settlement() {
@@ -358,6 +373,21 @@ fn send_orders<D>(
 }
 
 impl<D: Disk> Device<D> {
+    pub(crate) fn hear_closing_message(&mut self, peer: Peer, message: ClosingMessage) -> Result<(), Offence> {
+        match message {
+            ClosingMessage::Ask { question, links_left } => self.hear_orders_question(peer, question, links_left),
+            ClosingMessage::Page(page) => self.hear_orders_page(page),
+            message => return self.closing_orders.receive(&self.role, &mut self.cx, peer, message),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll_closing_orders(&mut self) {
+        self.closing_orders.poll(&self.role, &mut self.cx);
+        self.ask_for_closing_orders();
+        self.answer_orders_questions();
+    }
+
     /// Signs an order to close an account, makes it durable, and sends it to the ledger. This device must be the agency's.
     /// It replaces an earlier order, unless the ledger has carried that out.
     pub fn order_closing(
@@ -395,8 +425,32 @@ impl<D: Disk> Device<D> {
         let mut ordered = self.ordered_closings();
         ordered.retain(|account, (_, state)| !(state.is_dropped() && self.closing_orders.orders[account].is_recall()));
         let ordered = ordered.into_iter().map(|(account, (heir, _))| (account, heir));
-        let heard = self.standings().iter().filter_map(|it| Some((it.account(), it.finding.order.as_ref()?.heir)));
-        ordered.chain(heard).filter(|(account, _)| !self.lattice_if_full().is_some_and(|it| it.is_closed(account)))
+        let all = ordered.chain(self.heard_closings());
+        all.filter(|(account, _)| !self.lattice_if_full().is_some_and(|it| it.is_closed(account)))
+    }
+
+    fn heard_closings(&self) -> impl Iterator<Item = (Address, Address)> {
+        self.standings().iter().filter_map(|it| Some((it.account(), it.finding.order.as_ref()?.heir)))
+    }
+
+    /// The same accounts, each with the reason why it is not paid. A recall is left out, since a grant is meant to end it.
+    pub(crate) fn phones_to_close(&self, lattice: &Lattice<impl BlockStore>) -> BTreeMap<Address, Stop> {
+        let mut phones = BTreeMap::new();
+        for order in self.closing_orders.orders.values().filter(|order| !order.is_recall()) {
+            match self.closing_orders.state(lattice, &order.account, false) {
+                Some((_, ClosingState::Closed)) => None,
+                Some((_, ClosingState::Lapsed)) => phones.insert(order.account, Stop::ClosingLapsed),
+                _ => phones.insert(order.account, Stop::ClosingWaits),
+            };
+        }
+        let heard = self.heard_closings().filter(|(account, _)| !lattice.is_closed(account));
+        phones.extend(heard.map(|(account, _)| (account, Stop::ClosingWaits)));
+        phones
+    }
+
+    /// The terms of the latest order for an account that this node knows.
+    pub fn closing_terms(&self, account: &Address) -> Option<ClosingTerms> {
+        self.closing_orders.orders.get(account).map(ClosingInstruction::terms)
     }
 
     /// On the ledger, the orders that have come since the last call. The agency has signed each.

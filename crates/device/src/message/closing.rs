@@ -1,10 +1,12 @@
 //! The agency's orders to close accounts, on their way to the ledger.
 
-use kestrel_lattice::ClosingInstruction;
 use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{Address, ClosingInstruction, Signature};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const MOST_A_MESSAGE: usize = 256;
+/// A page crosses phones' links, and is then 7 KB. One with fewer orders is the last.
+pub(crate) const MOST_A_PAGE: usize = 32;
 
 /// What a gateway and the ledger say about closings.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,38 @@ pub enum ClosingMessage {
     OverQuota(bool),
     /// From the ledger to the agency's node: its entries hold these orders.
     Held(#[serde(deserialize_with = "at_most::<_, _, MOST_A_MESSAGE>")] Vec<HeldOrder>),
+    /// From the agency's node, along the route to the ledger: which orders wait?
+    Ask {
+        /// What it asks.
+        question: OrdersQuestion,
+        /// How often it may still be passed on.
+        links_left: u8,
+    },
+    /// The ledger's answer, on the way back.
+    Page(OrdersPage),
+}
+
+/// The agency's request for one page of the orders that the ledger holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrdersQuestion {
+    /// It is new for each page and each start.
+    pub challenge: [u8; 16],
+    /// The last account of the page before.
+    pub after: Option<Address>,
+    /// The agency's.
+    pub signature: Signature,
+}
+
+/// One such page.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrdersPage {
+    /// That of the question.
+    pub challenge: [u8; 16],
+    /// By account.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_A_PAGE>")]
+    pub orders: Vec<ClosingInstruction>,
+    /// The ledger's, of the question and the orders.
+    pub signature: Signature,
 }
 
 /// The latest order for one account that the ledger knows.

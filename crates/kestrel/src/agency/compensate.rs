@@ -74,6 +74,10 @@ fn print(plan: &Value) {
     ] {
         println!("{title:<29}{:>15}", amount(&plan[name]));
     }
+    for payee in list(&plan["held"]) {
+        let (address, why) = (text(&payee["address"]), text(&payee["detail"]));
+        println!("{address}: {} is held back, since {why}.", amount(&payee["cents"]));
+    }
     if plan["above_caps"] != 0 {
         println!("{} more is above the caps. Paying it needs --approve with each send.", amount(&plan["above_caps"]));
     }

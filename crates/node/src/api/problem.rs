@@ -121,6 +121,7 @@ impl From<Refusal> for Problem {
             Refusal::CheckingPayee => (StatusCode::SERVICE_UNAVAILABLE, "checking-payee"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::Closed => (StatusCode::UNPROCESSABLE_ENTITY, "closed"),
+            Refusal::PayeeStopped(stop) => (StatusCode::UNPROCESSABLE_ENTITY, stop.code()),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::RequestPaid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "request-paid"),

@@ -1,27 +1,27 @@
 //! The agency's grants, mints and compensation. See [`crate::names`].
 
-use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Purpose, Signed};
+use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Network, Purpose, Signed};
 
 use super::Owner;
 use crate::names::NamedOrder;
 use crate::{LogEntry, Order, Refusal, View};
 
+impl NamedOrder {
+    /// Its send, or its mint, which is remembered and saved as a payment from the agency to itself would be.
+    pub fn body(&self, network: &Network) -> Body {
+        let Order { to, amount, minute, .. } = self.order;
+        let purpose = Some(Box::new(Purpose::Name(self.name.into())));
+        if to == network.agency_address() {
+            return Body::Mint { amount, purpose };
+        }
+        Body::Send { to, amount, minute, purpose, tag: None, due: None }
+    }
+}
+
 impl Owner {
     /// The last block that the wallet log has for an idempotency key.
     pub fn signed_for(&self, request: &Hash) -> Option<BlockId> {
         self.orders.recorded().get(request).map(|(id, ..)| *id)
-    }
-
-    /// Proposes a named send, or a mint, which is remembered and saved as a payment from the agency to itself would be.
-    pub fn pay_named(&self, view: &dyn View, named: &NamedOrder) -> Result<LogEntry, Refusal> {
-        let Order { request, to, amount, minute } = named.order;
-        let purpose = Some(Box::new(Purpose::Name(named.name.into())));
-        let body = if to == self.address {
-            Body::Mint { amount, purpose }
-        } else {
-            Body::Send { to, amount, minute, purpose, tag: None, due: None }
-        };
-        self.pay_with_purpose(view, body, Some(request))
     }
 
     /// Proposes one of the agency's sends or mints. With no request, the wallet log knows it by its own hash.

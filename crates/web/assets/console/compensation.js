@@ -10,6 +10,7 @@ import { writeOff } from "./write-off.js";
 
 /** @typedef {{account: string, heir: ?string, lost: number, short: number, stuck: number}} Debtor */
 /** @typedef {{account: string, inherited: number, cap: number, paid: number, due: number, payable: number}} Case */
+/** @typedef {{address: string, cents: number, code: string}} HeldPayee */
 /** @typedef {{budget: ?number, approve: string[]}} Terms */
 
 /**
@@ -54,19 +55,24 @@ function termsForm() {
 async function dryRun(terms, outcome) {
   const plan = await call("compensation/check", { body: terms });
   const onclick = attempt(outcome, async () => {
-    const { saved } = await call("compensation", { body: terms, headers: { "Kestrel-Shown": plan.shown } });
+    const { saved, held } = await call("compensation", { body: terms, headers: { "Kestrel-Shown": plan.shown } });
+    if (saved && held.length) return [note("care", "warning", t("others-paid")), heldTable(held)];
     return saved ? note("good", "yes", t("all-paid")) : note("care", "warning", t("compensation-unsaved"));
   });
   let action = h("button.main", { type: "button", onclick }, t("pay-all", { amount: money(plan.payable) }));
-  if (!plan.payable) action = note("good", "yes", t("nothing-due"));
+  if (!plan.payable) action = !plan.held.length && note("good", "yes", t("nothing-due"));
   else if (plan.over_budget) action = note("bad", "warning", t("needs-budget", { amount: money(plan.spent + plan.cost) }));
   else if (plan.payable > plan.reserve) action = note("bad", "warning", t("short", { amount: money(plan.payable - plan.reserve) }));
   return [planSummary(plan), action];
 }
 
+/** @param {HeldPayee[]} held */
+export const heldTable = (held) =>
+  held.length > 0 && table(["payee", "amount#", "fault"], held.map(({ address, cents, code }) => [person(address), money(cents), t(`fault-${code}`)]));
+
 /**
  * For whom a dry run would pay, and whom.
- * @param {{cases: Case[], payees: {address: string, cents: number}[], forfeits: number, above_caps: number, budget: number, spent: number, cost: number}} plan
+ * @param {{cases: Case[], payees: {address: string, cents: number}[], held: HeldPayee[], forfeits: number, above_caps: number, budget: number, spent: number, cost: number}} plan
  * @returns {unknown[]}
  */
 export function planSummary(plan) {
@@ -75,6 +81,7 @@ export function planSummary(plan) {
   return [
     plan.cases.length > 0 && table(["account", "inherited#", "cap#", "repaid#", "owed#", "payable#"], plan.cases.map(row)),
     plan.payees.length > 0 && table(["payee", "amount#"], plan.payees.map(({ address, cents }) => [person(address), money(cents)])),
+    heldTable(plan.held),
     plan.forfeits > 0 && h("p", {}, t("forfeits-payable", { amount: money(plan.forfeits) })),
     plan.above_caps > 0 && note("care", "warning", t("above-caps", { above: money(plan.above_caps) })),
     h("p.soft", {}, t("budget-spent", { budget: money(plan.budget), spent: money(plan.spent), cost: money(plan.cost) })),

@@ -9,7 +9,7 @@ import { attempt, card, failure, field, table, tile } from "./parts.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
-const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits"];
+const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost"];
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.
@@ -147,6 +147,7 @@ export async function pay(start, outcome) {
     if (["proposed", "plan-changed"].includes(error.code)) return show(outcome, failure(error));
     last.problem = error;
   }
+  if (last.done && last.held) return outcome.append(note("care", "warning", t("left-out-meanwhile", { count: count(last.held) })));
   if (last.done) return outcome.append(note("good", "yes", t("all-paid")));
   const why = last.problem?.status ? `${explain({ ...last.problem, message: last.problem.message ?? last.problem.detail })} ` : "";
   outcome.append(note("bad", "warning", why + t("interrupted")));

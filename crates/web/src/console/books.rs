@@ -1,6 +1,5 @@
 //! Reaching the office's books, backing them up and restoring them.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
@@ -13,7 +12,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures_util::{TryStreamExt, stream};
 use kestrel_agency::books::{self, Books, Error, Member};
-use kestrel_lattice::{Address, Network};
+use kestrel_lattice::Network;
 use kestrel_node::Options;
 use kestrel_node::api::Problem;
 use kestrel_wallet::Identity;
@@ -57,10 +56,10 @@ impl Office {
     }
 
     /// It blocks, and creates no books.
-    pub fn twins_if_readable(&self) -> Option<BTreeMap<Address, Vec<Address>>> {
+    pub fn if_readable<T>(&self, read: impl FnOnce(&Books) -> Result<T, Error>) -> Option<T> {
         let (path, _in_use) =
             (self.folder.join(books::FILE), self.in_use.read().unwrap_or_else(PoisonError::into_inner));
-        if path.exists() { Books::open(&path).and_then(|books| books.twins()).ok() } else { None }
+        if path.exists() { Books::open(&path).and_then(|books| read(&books)).ok() } else { None }
     }
 
     /// Whether some part of the books cannot be read, and not for a passing reason.
@@ -185,7 +184,7 @@ pub(super) async fn restore(
     *closings = None;
     restored.await?.map_err(problem)?;
     drop(closings);
-    console.share_twins().await?;
+    console.share_register().await?;
     settings(State(console)).await
 }
 

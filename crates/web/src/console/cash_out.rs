@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
-use kestrel_agency::cash_out::{Batch, CashBook, DoubtfulSum, Payout, Redemption, SETTLED};
+use kestrel_agency::cash_out::{BankFiles, Batch, CashBook, DoubtfulSum, Payout, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
 use kestrel_lattice::{Address, BlockStore, Lattice};
 use kestrel_node::Device;
@@ -30,10 +30,9 @@ const MOST_LISTED: usize = 100;
 /// A batch is signed in one turn on the device's thread, so that nothing comes between its blocks.
 const LARGEST_BATCH: usize = 10_000;
 
-/// The index of the agency's chain, and the tags of the batches whose original files this process has yet to give out.
+/// The tags of the batches whose original files this process has yet to give out.
 #[derive(Default)]
 pub(super) struct Cash {
-    book: Mutex<CashBook>,
     originals: Mutex<BTreeSet<u32>>,
     filing: tokio::sync::Mutex<()>,
 }
@@ -369,11 +368,10 @@ impl Console {
         F: FnOnce(&mut Device<Folder>, &CashBook) -> T + Send + 'static,
     {
         loop {
-            let cash = self.cash.clone();
-            let turn = self.handle.with(move |device| {
-                let mut book = lock(&cash.book);
-                // These blocks cost far less to read than a row does to judge.
-                if book.update(device.lattice(), 10 * SLICE) { Ok(work(device, &book)) } else { Err(work) }
+            // These blocks cost far less to read than a row does to judge.
+            let turn = self.handle.with(move |device| match device.cash_book(10 * SLICE) {
+                Some(book) => Ok(work(device, &book)),
+                None => Err(work),
             });
             match turn.await? {
                 Ok(done) => return Ok(done),
@@ -382,31 +380,19 @@ impl Console {
         }
     }
 
-    /// The cents that must stay in the reserve, for stalls that are held back too. The register may be lost, so it has no say.
-    pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
-        // Until then, all that is final may be from before the upgrade.
-        if self.handle.with(|device| device.awaits_write_off()).await? {
-            return Ok(0);
-        }
-        let owed = self.owed().await?;
-        let kept = owed.redemptions.iter().filter(|it| !owed.earlier.contains(&it.received));
-        Ok(kept.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
+    /// What the books know of the files for the bank. A file that this process has yet to give out has withheld nothing.
+    pub(super) async fn bank_files(&self) -> Result<BankFiles, Problem> {
+        let _filing = self.cash.filing.lock().await;
+        let mut files = self.office.books(|books, _| books.bank_files()).await?;
+        files.originals.extend(lock(&self.cash.originals).iter());
+        Ok(files)
     }
 
     /// What a person is shown, or decides on, must not come from an old disk.
     async fn owed_now(&self) -> Result<Owed, Problem> {
         self.require_agency()?;
         self.handle.with(|device| super::is_up_to_date(device)).await??;
-        self.owed().await
-    }
-
-    async fn owed(&self) -> Result<Owed, Problem> {
-        self.require_agency()?;
-        let filing = self.cash.filing.lock().await;
-        let (withheld, mut originals) =
-            self.office.books(|books, _| Ok((books.withheld()?, books.originals()?))).await?;
-        originals.extend(lock(&self.cash.originals).iter());
-        drop(filing);
+        let BankFiles { withheld, originals } = self.bank_files().await?;
         let owed = self.with_cash(move |device, book| {
             let owed = book.owed(&withheld);
             super::has_history(device)?;

@@ -1,6 +1,7 @@
 //! Compensation: what the agency would pay for closed accounts and forfeits, and paying it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,10 +9,10 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Caps, sure_reserve};
-use kestrel_lattice::{BlockId, BlockStore, Lattice, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Verdict};
 use kestrel_node::api::{Problem, await_witness};
 use kestrel_wallet::Refusal;
-use kestrel_wallet::succession::{OrderedClosings, Succession};
+use kestrel_wallet::succession::{Stop, StoppedPhones};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +22,9 @@ use super::{Console, SLICE, refuse};
 const MOST_LISTED: usize = 100;
 /// So many are signed in one turn on the device's thread, under one sync.
 const BATCH: usize = 1000;
+
+/// By payee, why it is left out, and its cents.
+type Held = BTreeMap<Address, (Stop, u64)>;
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct CompensationTerms {
@@ -42,6 +46,8 @@ pub(super) struct CompensationPlan {
     cases: Vec<CompensationCase>,
     /// Everybody who would be paid, the largest sum first.
     payees: Vec<CompensatedPayee>,
+    /// Those who would be left out.
+    held: Vec<HeldPayee>,
     /// All that would be paid, forfeits included.
     payable: u64,
     /// The part of that which pays out forfeits.
@@ -65,6 +71,16 @@ struct CompensatedPayee {
     cents: u64,
 }
 
+/// One whose phone a thief may have. Its share stays due.
+#[derive(Serialize, ToSchema)]
+struct HeldPayee {
+    address: String,
+    cents: u64,
+    /// `closing-waits`, `closing-lapsed` or `reported-lost`.
+    code: &'static str,
+    detail: String,
+}
+
 #[derive(Serialize, ToSchema)]
 struct CompensationCase {
     account: String,
@@ -81,6 +97,8 @@ struct CompensationCase {
 pub(super) struct Compensated {
     /// How many payments this call has signed.
     payments: usize,
+    /// Those whom it has left out.
+    held: Vec<HeldPayee>,
     /// Whether a second device has all of the agency's payments.
     saved: bool,
 }
@@ -133,14 +151,19 @@ pub(super) async fn check(
     let has_approvals = !terms.approve.is_empty();
     let (terms, caps) = (terms.parse()?, caps(&console).await?);
     let is_agency = console.require_agency().is_ok();
-    let owed = if is_agency { console.owed_to_stalls().await? } else { 0 };
+    let mut reserve = None;
+    if is_agency {
+        console.share_current_register().await?;
+        reserve = Some(console.reserve().await?);
+    }
     let planned = console.handle.with(move |device| {
         // After a lost disk, the node may not hold an approved send yet.
         if is_agency && has_approvals {
             device.agency_record()?;
         }
-        let lattice = device.lattice();
-        plan(lattice, &caps, &terms).map(|plan| CompensationPlan::of(plan, sure_reserve(lattice).saturating_sub(owed)))
+        let (stopped, lattice) = (device.stopped_phones()?, device.lattice());
+        let (plan, held) = plan(lattice, &caps, &terms, &stopped)?;
+        Ok::<_, Problem>(CompensationPlan::of(plan, held, reserve.unwrap_or_else(|| sure_reserve(lattice))))
     });
     let plan = planned.await??;
     Ok(([(super::shown::HEADER, plan.shown.clone())], Json(plan)))
@@ -164,22 +187,22 @@ pub(super) async fn pay(
     let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
     let _paying = console.paying.lock().await;
     let mut mandate = None;
-    loop {
+    let held = loop {
         // An old disk does not know what stalls are owed, so the wallet must be ready before that is read.
         console.handle.with(|device| super::programmes::record(device).map(drop)).await??;
-        let reserve = console.reserve().await?;
+        console.share_current_register().await?;
+        console.reserve().await?;
         // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
         let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
         let turn = console.handle.with(move |device| {
             may_export(device)?;
-            let closings = device.unconfirmed_closings().collect();
-            let lattice = device.agency_record()?.lattice;
-            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, reserve.min(sure_reserve(lattice)));
+            let (stopped, balance) = (device.stopped_phones()?, device.spendable());
+            let (mut plan, held) = plan(device.agency_record()?.lattice, &run.1, &run.0, &stopped)?;
             if payments == 0 {
                 super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
                 mandate = headers.contains_key(super::shown::HEADER).then(|| Mandate::of(&plan));
+                require_progress(&plan, &held)?;
             }
-            require_no_stolen_payee(lattice, &closings, &plan)?;
             // Running out half way would favour whoever comes first.
             if plan.is_over_budget() {
                 return Err(refuse("that would take compensation past its budget", "over-budget"));
@@ -194,32 +217,23 @@ pub(super) async fn pay(
                     return Err(super::shown::changed());
                 }
             }
-            Ok((plan.payments.len(), device.pay_for_others(plan.payments)?, mandate))
+            Ok((device.pay_for_others(plan.payments)?, held, mandate))
         });
-        let (count, Some(last), rest) = turn.await?? else { break };
-        (payments, mandate) = (payments + count, rest);
+        let (issued, held, rest) = turn.await??;
+        let Some(last) = issued.last else { break held };
+        (payments, mandate) = (payments + issued.signed, rest);
         await_witness(saved, last).await;
-    }
-    Ok(Json(Compensated { payments, saved: console.handle.with(|device| device.unsaved() == 0).await? }))
+    };
+    let saved = console.handle.with(|device| device.unsaved() == 0).await?;
+    Ok(Json(Compensated { payments, held: HeldPayee::list(held), saved }))
 }
 
-/// Until a phone has been closed to its replacement, a thief can spend what it gets.
-fn require_no_stolen_payee(
-    lattice: &Lattice<impl BlockStore>,
-    ordered: &OrderedClosings,
-    plan: &Plan,
-) -> Result<(), Problem> {
-    for payee in plan.payees().keys() {
-        if Succession::of(lattice, ordered, payee).heirs
-            != Succession::of(lattice, &OrderedClosings::default(), payee).heirs
-        {
-            let why = format!(
-                "the ledger has yet to close {payee} or its heir, so a thief could spend its share: pay once it is closed"
-            );
-            return Err(refuse(why, "closing-waits"));
-        }
+/// Refuses a run that can pay nobody now, and could once the ledger has carried out an order.
+fn require_progress(plan: &Plan, held: &Held) -> Result<(), Problem> {
+    match held.iter().find(|(_, (stop, _))| *stop == Stop::ClosingWaits) {
+        Some((payee, (stop, _))) if plan.payments.is_empty() => Err(refuse(format!("{payee}: {stop}"), stop.code())),
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 async fn caps(console: &Console) -> Result<Caps, Problem> {
@@ -231,7 +245,12 @@ async fn caps(console: &Console) -> Result<Caps, Problem> {
     Ok(search.finish())
 }
 
-fn plan(lattice: &Lattice<impl BlockStore>, caps: &Caps, terms: &Terms) -> Result<Plan, Problem> {
+fn plan(
+    lattice: &Lattice<impl BlockStore>,
+    caps: &Caps,
+    terms: &Terms,
+    stopped: &StoppedPhones,
+) -> Result<(Plan, Held), Problem> {
     for send in &terms.approved {
         let verdict = lattice.find(send).map(|at| lattice.status(at).verdict);
         if !lattice.is_closed(&send.account) || !matches!(verdict, Some(Verdict::Lost | Verdict::Unfunded)) {
@@ -241,7 +260,9 @@ fn plan(lattice: &Lattice<impl BlockStore>, caps: &Caps, terms: &Terms) -> Resul
             ));
         }
     }
-    Ok(Plan::of(lattice, caps, terms))
+    let mut plan = Plan::of(lattice, caps, terms);
+    let held = plan.hold_back(lattice, stopped);
+    Ok((plan, held))
 }
 
 impl CompensationTerms {
@@ -254,8 +275,20 @@ impl CompensationTerms {
     }
 }
 
+impl HeldPayee {
+    fn list(held: Held) -> Vec<Self> {
+        let payee = |(address, (stop, cents)): (Address, (Stop, u64))| Self {
+            address: address.to_string(),
+            cents,
+            code: stop.code(),
+            detail: stop.to_string(),
+        };
+        held.into_iter().map(payee).collect()
+    }
+}
+
 impl CompensationPlan {
-    fn of(mut plan: Plan, reserve: u64) -> Self {
+    fn of(mut plan: Plan, held: Held, reserve: u64) -> Self {
         plan.cases.sort_by_key(|case| Reverse((case.payable, case.due)));
         let cases = plan.cases.iter().take(MOST_LISTED).map(|case| {
             let kestrel_agency::compensation::Case { account, inherited, cap, paid, due, payable } = *case;
@@ -267,6 +300,7 @@ impl CompensationPlan {
         payees.sort_by_key(|payee| Reverse(payee.cents));
         Self {
             payees,
+            held: HeldPayee::list(held),
             shown: super::shown::digest(&plan.payments),
             cases: cases.collect(),
             payable: plan.total(),

@@ -1,6 +1,6 @@
 //! Paying a file of grants. Each call takes the whole file, so any of them can be made again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use kestrel_agency::grants::{Concern, Fault, Layout, Warning};
-use kestrel_lattice::Amount;
+use kestrel_lattice::{Address, Amount};
 use kestrel_node::Handle;
 use kestrel_node::api::Problem;
 use kestrel_wallet::Refusal;
@@ -109,8 +109,8 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits` or `heir-listed` is held back, and can be
-    /// confirmed. The others are `columns`,
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits`,
+    /// `closing-lapsed`, `reported-lost` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
@@ -132,6 +132,8 @@ pub(super) struct Progress {
     due: usize,
     /// How many of those are signed and on this node's disk.
     signed: usize,
+    /// How many more it has left out, since their phones were reported lost or ordered closed while it ran.
+    held: usize,
     /// How many of the agency's payments no other device has yet.
     unsaved: usize,
     /// All are signed and saved.
@@ -235,7 +237,9 @@ pub(super) async fn pay(
         handle: console.handle.clone(),
         grants: plan.due.into(),
         unnamed_payments: plan.unnamed_payments,
+        despite_stop: plan.despite_stop,
         signed: 0,
+        held: 0,
         paying: Some(paying),
     };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
@@ -252,7 +256,10 @@ struct Run {
     grants: VecDeque<NamedOrder>,
     /// See [`Plan::unnamed_payments`].
     unnamed_payments: usize,
+    /// See [`Plan::despite_stop`].
+    despite_stop: BTreeSet<Address>,
     signed: usize,
+    held: usize,
     /// Until all are signed.
     paying: Option<OwnedMutexGuard<()>>,
 }
@@ -271,6 +278,7 @@ impl Run {
         Some(Progress {
             due: self.signed + left,
             signed: self.signed,
+            held: self.held,
             unsaved,
             done: left == 0 && unsaved == 0,
             problem: outcome.err(),
@@ -279,18 +287,19 @@ impl Run {
 
     async fn pay_grants(&mut self) -> Result<(), Problem> {
         let batch = Vec::from_iter(self.grants.iter().take(BATCH).copied());
-        let (rows, unnamed_payments) = (batch.len(), self.unnamed_payments);
+        let (rows, unnamed_payments, despite_stop) = (batch.len(), self.unnamed_payments, self.despite_stop.clone());
         let turn = self.handle.with(move |device| {
             let outdated = || refuse("the agency's payments have changed since the file was checked", "faults");
             if device.agency_record()?.unnamed_count() != unnamed_payments {
                 return Err(outdated());
             }
-            match device.pay_named(&batch) {
+            match device.pay_confirmed(&batch, despite_stop) {
                 Err(Refusal::KeyReused) => Err(outdated()),
                 signed => Ok(signed?),
             }
         });
-        self.signed += turn.await??;
+        let issued = turn.await??;
+        (self.signed, self.held) = (self.signed + issued.signed, self.held + issued.held);
         self.grants.drain(..rows);
         Ok(())
     }

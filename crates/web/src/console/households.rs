@@ -128,7 +128,7 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
         console.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
     let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
-    console.share_twins().await?;
+    console.share_register().await?;
     Ok(Json(imported))
 }
 
@@ -196,7 +196,7 @@ pub(super) async fn correct(
     let (address, agency) = (text.parse()?, console.agency);
     let correction = console.as_meant(address, correction).await?;
     console.office.books(move |books, _| books.correct(&address, correction, (agency, super::now()))).await?;
-    console.share_twins().await?;
+    console.share_register().await?;
     one(State(console), Path(text)).await
 }
 
@@ -224,7 +224,7 @@ pub(super) async fn decide(
         .office
         .books(move |books, _| books.decide_as_shown(&address, decision.pay, Some(&shown), super::now()))
         .await?;
-    console.share_twins().await?;
+    console.share_register().await?;
     // The answer may be lost, so it does not count as a look at the next twin.
     Ok(Json(report(&console, address).await?))
 }
@@ -277,12 +277,6 @@ impl Console {
         Ok(())
     }
 
-    /// Tells the device of the register's duplicates, since it signs lost grants again by itself.
-    pub(super) async fn share_twins(&self) -> Result<(), Problem> {
-        let twins = self.office.books(|books, _| books.twins()).await?;
-        Ok(self.handle.with(move |device| device.set_twins(twins)).await?)
-    }
-
     async fn record_registrars(&self) -> Result<(), Problem> {
         let (mut contested, agency) = (self.office.books(|books, _| books.contested()).await?, self.agency);
         let registrars = self.handle.with(move |device| {
@@ -319,13 +313,4 @@ impl Console {
         let shown = self.checked_households([address].into()).await?.remove(&address);
         Ok(correction.without_blanks_of(&shown.map(|household| household.details).unwrap_or_default()))
     }
-}
-
-/// Does [`Console::share_twins`] before there is a runtime. If the books are damaged, their restore does it.
-pub(super) fn share_twins_at_start(console: Arc<Console>) {
-    std::thread::spawn(move || {
-        if let Some(twins) = console.office.twins_if_readable() {
-            _ = console.handle.blocking_with(move |device| device.set_twins(twins));
-        }
-    });
 }

@@ -22,6 +22,7 @@ mod rounds;
 mod shown;
 mod spends;
 mod staff;
+mod treasury;
 mod vouched;
 mod write_off;
 
@@ -73,6 +74,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         reviews: Mutex::default(),
         shown_twins: shown::ShownTwins::default(),
         naming: Mutex::default(),
+        sharing: Mutex::default(),
         paying: Arc::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
@@ -133,7 +135,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
     let (console, open) = (Arc::new(console), crate::assets::index("/console", "console"));
     let mut site = Site { calls: calls.with_state(console.clone()), open, gate: None };
     if role == Role::Agency {
-        households::share_twins_at_start(console.clone());
+        treasury::share_books_at_start(console.clone());
         site.gate = Some(Box::new(|calls| calls.route_layer(middleware::from_fn_with_state(console, gate::check))));
     }
     site
@@ -154,6 +156,8 @@ struct Console {
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,
+    /// Held while the device is told what the books say, so that an earlier reading never replaces a later one.
+    sharing: Mutex<()>,
     /// Held from the planning of a round or of compensation until it is signed, so that the next plan knows of its payments.
     paying: Arc<Mutex<()>>,
     /// The closings that the books are known to have, each with its heir.
@@ -254,14 +258,6 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
 }
 
 impl Console {
-    /// What the agency can pay grants from, in cents.
-    async fn reserve(&self) -> Result<u64, Problem> {
-        let reserve = || self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice()));
-        // A hand-in or a batch may come between these.
-        let (before, owed, after) = (reserve().await?, self.owed_to_stalls().await?, reserve().await?);
-        Ok(before.min(after).saturating_sub(owed))
-    }
-
     fn require_agency(&self) -> Result<(), Problem> {
         let refusal =
             || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints, pays and closes accounts");

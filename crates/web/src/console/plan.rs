@@ -1,12 +1,12 @@
 //! Works out what paying a file would do, and signs nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::body::Bytes;
 use kestrel_agency::books::{Books, GrantForSend, RoundRow};
 use kestrel_agency::grants::{Concern, Fault, Grant, GrantFile, Kind, Layout, Name, Outcome, Round, Warnings};
-use kestrel_lattice::{Amount, Lattice};
+use kestrel_lattice::{Address, Amount, Lattice};
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::names::NamedOrder;
@@ -26,6 +26,8 @@ pub(super) struct Plan {
     pub programme: Option<Name>,
     pub is_new_programme: bool,
     pub due: Vec<NamedOrder>,
+    /// The payees of those whose phones a thief may have. A person has confirmed their rows.
+    pub despite_stop: BTreeSet<Address>,
     pub paid: Vec<Amount>,
     /// By line. A row that is held back may have several.
     pub faults: Vec<(u64, Vec<Fault>)>,
@@ -54,6 +56,7 @@ impl Plan {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
+            despite_stop: BTreeSet::new(),
             paid: Vec::new(),
             rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
             faults: faults.into_iter().map(|(line, fault)| (line, vec![fault])).collect(),
@@ -126,6 +129,14 @@ impl Plan {
         due.sort_unstable_by_key(|(line, due)| (due.name.ordinal, due.name.approved, *line));
         self.due = due.into_iter().map(|(_, due)| due).collect();
 
+        if !judge.round.confirmed.is_empty() {
+            let (round, payees) = (judge.round.clone(), Vec::from_iter(self.due.iter().map(|due| due.order.to)));
+            let stopped = console.handle.with(move |device| {
+                payees.into_iter().filter(|payee| round.stopped.of(device.lattice(), payee).is_some()).collect()
+            });
+            self.despite_stop = stopped.await?;
+        }
+
         let sample = Vec::from_iter(self.due.iter().step_by(1 + self.due.len() / SAMPLE).copied());
         let repeats = move |device: &mut _| record(device).map(|record| judge.round.repeats_another(&record, &sample));
         if console.handle.with(repeats).await?? {
@@ -151,7 +162,7 @@ impl Judge {
         mut grants: Vec<Grant>,
     ) -> Result<Self, Problem> {
         let confirmed = confirm.parse().map_err(|why| refuse(why, "bad-lines"))?;
-        console.record_closings().await?;
+        console.share_current_register().await?;
         let in_books = console.office.books(|books, _| Ok((books.catalogue()?, books.held_back()?, books.twins()?)));
         let (catalogue, held_back, twins) = in_books.await?;
         let is_all_named = even_if_doubtful || catalogue.began_after_upgrade(&programme);
@@ -161,9 +172,10 @@ impl Judge {
             (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
         });
         let (payees, grants): (BTreeMap<_, _>, _) = by_account.await?;
-        let closings = console.handle.with(|device| Vec::from_iter(device.unconfirmed_closings())).await?;
-        // An order with the agency as heir may be a recall, which a grant is meant to end.
-        let being_replaced = closings.iter().filter(|(_, heir)| *heir != console.agency).map(|it| it.0).collect();
+        let on_device = console.handle.with(|device| {
+            device.stopped_phones().map(|stopped| (Vec::from_iter(device.unconfirmed_closings()), stopped))
+        });
+        let (closings, stopped) = on_device.await??;
         let round = Round {
             programme,
             confirmed,
@@ -175,7 +187,7 @@ impl Judge {
             has_lost_records: false,
             unnamed_from,
             closings: closings.into_iter().collect(),
-            being_replaced,
+            stopped,
             minute: minute(),
         };
         Ok(Self { round: Arc::new(round), grants })

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_agency::CapSearch;
 use kestrel_agency::compensation::{Plan, Terms};
-use kestrel_agency::{CapSearch, sure_reserve};
 use kestrel_lattice::debts::forfeit_name;
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
 
@@ -28,13 +28,14 @@ impl World {
         self.on(host, Duration::ZERO, move |world| {
             let is_healed = world.is_healed;
             let device = &mut world.hosts[host].process().device;
+            let spendable = device.spendable();
             let Ok(lattice) = device.agency_record().map(|record| record.lattice) else { return Ok(()) };
             let terms = Terms { budget: Some(u64::MAX), ..Terms::default() };
             let plan = Plan::of(lattice, &CapSearch::whole(lattice), &terms);
             if plan.payments.is_empty() || lattice.is_changing_key() {
                 return Ok(());
             }
-            let blocks = match Amount::try_from(plan.total().saturating_sub(sure_reserve(lattice))) {
+            let blocks = match Amount::try_from(plan.total().saturating_sub(spendable)) {
                 // The command refuses a run that the reserve does not cover, and the officer then mints.
                 Ok(lacking) if is_healed => vec![Body::mint(lacking)],
                 Ok(_) => return Ok(()),

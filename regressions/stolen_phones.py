@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""The agency pays no phone that a thief may have, and pays the others meanwhile."""
+
+import shutil
+from pathlib import Path
+
+from agency_cases import close, name_staff, paid_by
+from agency_disks import order_closing, owe_compensation
+from books_disks import known_at_agency
+from rigs.cases import CASES, case, main
+from rigs.console import call, carry_list, done, faults, funded_phones, register
+from rigs.programme import Programme
+from rigs.waiting import need, poll
+
+CASES.clear()  # those of the files above
+
+
+@case
+def emptied_agency_behind_a_kiosk_compensates_a_stolen_phone(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall's closing waits at the ledger. The agency loses its folder and its guard, and with the trigger then
+    links only to a kiosk."""
+    with Programme(binary) as office:
+        owe_compensation(office)
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "1")
+        need(lambda: order_closing(office, "stall", "spare") == "over-quota", "refusal")
+        office.kill("agency")
+        shutil.rmtree(office.dir / "agency")
+        office.start("agency", uplink=not trigger, near="kiosk")
+        paid = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status in (200, 422))
+        return paid.code() == "closing-waits", f"compensation gets {paid}"
+
+
+@case
+def one_stolen_phone_holds_up_all_compensation(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Two stalls are due compensation. With the trigger the closing of one waits."""
+    with Programme(binary) as office:
+        for name in ("old", "stall", "other", "spare"):
+            register(office, name)
+        funded_phones(office, "old", "stall", "other")
+        office.stop("old", "stall", "other")
+        close(office, "old", "agency")
+        office.start("stall", "--light")
+        office.start("other", "--light", near="stall")
+        office.start("old", "--light", near="stall")
+        office.pay("old", "stall", 2000)
+        office.pay("old", "other", 500)
+        need(lambda: office.get("other", "wallet")["money"]["balance"] == 5500, "second sale")
+        office.stop("old", "stall", "other")
+        for name in ("stall", "other"):
+            office.start(name, "--light", near="kiosk")
+        need(lambda: done(office, "POST compensation/check", {}).json()["payable"] == 2500, "debts")
+        if trigger:
+            office.stop("ledger")
+            office.start("ledger", "--daily-closings", "1")
+            need(lambda: order_closing(office, "stall", "spare") == "over-quota", "refusal")
+        plan = done(office, "POST compensation/check", {}).json()
+        paid = poll(lambda: call(office, "POST compensation", {}, shown=plan["shown"]), lambda it: it.status != 503)
+        held = [(it["address"], it["cents"], it["code"]) for it in paid.json().get("held", [])]
+        right = (500, 1, [(office.address("stall"), 2000, "closing-waits")]) if trigger else (2500, 2, [])
+        return (plan["payable"], paid.json().get("payments"), held) == right, f"compensation gets {paid}"
+
+
+@case
+def round_pays_a_phone_whose_replacement_is_enrolled(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A household enrols a new phone, and says that the old one is lost. With no trigger it is another household's."""
+    with Programme(binary) as office:
+        old, neighbour = register(office, "old", id_number="11111"), register(office, "neighbour", id_number="22222")
+        register(office, "new", id_number="11111" if trigger else "33333", lost_phone=True)
+        known_at_agency(office, "old", "neighbour", "new")
+        carry_list(office)
+        file = f"address,cents\n{old},5000\n{neighbour},4000\n"
+        held = faults(office, file, "June")
+        office.grants(file, "June", "--pay", "--skip-faults").check_returncode()
+        first = paid_by(office, "June")
+        close(office, "old", "new")
+        office.grants(file, "June", "--pay", "--skip-faults").check_returncode()
+        seen = (held, first, paid_by(office, "June"))
+        right = ({2: "reported-lost"}, 4000, 9000) if trigger else ({}, 9000, 9000)
+        return seen == right, f"the holds, and what is paid before and after the closing: {seen}"
+
+
+@case
+def round_pays_a_phone_whose_closing_waits_for_approval(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A round waits for approval, and so does a closing of one of its phones. With no trigger that is declined."""
+    with Programme(binary) as office:
+        old, new, neighbour = (office.enrol(name) for name in ("old", "new", "neighbour"))
+        known_at_agency(office, "old", "new", "neighbour")
+        approver, _, officer = name_staff(office)
+        file, line = f"address,cents\n{old},5000\n{neighbour},4000\n".encode(), "POST grants?programme=June"
+        line += "&skip_faults=true"
+        june = call(office, line, file, **officer).json()["number"]
+        closing = call(office, "POST closings", {"account": old, "heir": new}, **officer).json()["number"]
+        if not trigger:
+            done(office, f"DELETE proposals/{closing}", **approver)
+        plan = done(office, "POST grants/check?programme=June", **approver, proposal=june).json()
+        done(office, line, **approver, proposal=june)
+        seen = ([fault["code"] for fault in plan["faults"]], paid_by(office, "June"))
+        return seen == ((["reported-lost"], 4000) if trigger else ([], 9000)), f"the holds, and what is paid: {seen}"
+
+
+if __name__ == "__main__":
+    main()
