@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_lattice::BlockId;
-use kestrel_node::api::{Problem, Site};
+use kestrel_lattice::{Address, BlockId};
+use kestrel_node::api::{Problem, Site, WaitingPayerView};
 use kestrel_node::{Handle, NotaryReport};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -42,6 +42,8 @@ struct Overview {
     deadline_seconds: Option<u64>,
     /// The thousand sends that have waited longest.
     waiting_sends: Vec<WaitingSend>,
+    /// The thousand payers whose sends have.
+    waiting_payers: Vec<WaitingPayerView>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -86,17 +88,27 @@ struct Overruled {
     forgotten_gateways: Vec<String>,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
-struct Forced {
+/// Give one of the two.
+#[derive(Deserialize, ToSchema)]
+struct ForceOrder {
     /// The id of a send that waits.
+    id: Option<String>,
+    /// The address of a payer, for all of that account's sends that wait now.
+    account: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Forced {
+    /// The last send that the order covers.
     id: String,
 }
 
 /// What the ledger waits for
 #[utoipa::path(get, path = "/v1/settlement", responses((status = 200, description = "As of now", body = Overview)))]
 async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Json<Overview>, Problem> {
-    let overview = handle.with(move |_| {
+    let overview = handle.with(move |device| {
         let settlement = shared.lock();
+        let payers = settlement.waiting_payers(device.lattice());
         let waiting = settlement.waiting_sends().take(MOST_LISTED);
         let awaited = settlement.awaited_gateways();
         Overview {
@@ -109,6 +121,7 @@ async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
             waiting_sends: waiting
                 .map(|(id, waited)| WaitingSend { id: id.to_string(), waited_seconds: waited.as_secs() })
                 .collect(),
+            waiting_payers: payers.iter().take(MOST_LISTED).map(WaitingPayerView::from).collect(),
         }
     });
     Ok(Json(overview.await?))
@@ -143,23 +156,37 @@ async fn overrule(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
     Ok(Json(Overruled { forgotten_gateways: forgotten.iter().map(ToString::to_string).collect() }))
 }
 
-/// Anchor a waiting send now
+/// Anchor a waiting send now, or all of an account's
 #[utoipa::path(post, path = "/v1/settlement/forced-sends", responses(
     (status = 202, description = "It will be anchored, and judged by its payer's settled money", body = Forced),
     (status = 409, description = "The ledger holds no such send that waits"),
+    (status = 422, description = "The order names neither a send nor an account, or both"),
     (status = 503, description = "The database has not recorded the order yet"),
 ))]
 async fn force(
     State((handle, shared)): State<(Handle, Shared)>,
-    Json(forced): Json<Forced>,
+    Json(order): Json<ForceOrder>,
 ) -> Result<(StatusCode, Json<Forced>), Problem> {
-    let id: BlockId = forced.id.parse()?;
     let settlement = shared.clone();
-    if !handle.with(move |device| settlement.lock().force(device.lattice(), id)).await? {
-        return Err(Problem::new(StatusCode::CONFLICT, "the ledger holds no such send that waits"));
-    }
+    let id = match (order.id, order.account) {
+        (Some(id), None) => {
+            let id: BlockId = id.parse()?;
+            if !handle.with(move |device| settlement.lock().force(device.lattice(), id)).await? {
+                return Err(Problem::new(StatusCode::CONFLICT, "the ledger holds no such send that waits"));
+            }
+            id
+        }
+        (None, Some(account)) => {
+            let payer: Address = account.parse()?;
+            let last = handle.with(move |device| settlement.lock().force_account(device.lattice(), payer)).await?;
+            last.ok_or_else(|| {
+                Problem::new(StatusCode::CONFLICT, "the ledger holds no send of that account that waits")
+            })?
+        }
+        _ => return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "give either `id` or `account`")),
+    };
     saved(&handle, &shared, vec![Note::Forced(id)]).await?;
-    Ok((StatusCode::ACCEPTED, Json(forced)))
+    Ok((StatusCode::ACCEPTED, Json(Forced { id: id.to_string() })))
 }
 
 /// Waits until the database has these notes, so that an order that was acknowledged outlives a crash.

@@ -6,20 +6,26 @@
 //! What is kept is the length of each wait, and not a time on some clock. Several ledger processes may share a
 //! database, and each can only write a length that has really passed.
 //!
+//! A *cheat's hour* is a shorter deadline for an account that is closed or has claimed twice, and for the sends that keep a
+//! double spend undecided. Arrears give none: an honest owner with an old disk has those too, and her money may take days.
+//!
 //! A rival takes over the longest wait of the sends that it has beaten, or a cheat could start his hour again with each.
 //! For the same reason a wait begins when a send is postponed too, and ends only when that is anchored or has lost.
 //! In an account that is held up, the winner of each fork has a wait as well, even if it is a receive.
 //!
 //! Sends past the full deadline are forced together, each after the waiting sends upstream of it, as far as a decided payment.
 //! Those of a cheat's hour or of the agency's order go one a checkpoint. Accounts take turns, but a send goes after any due send
-//! that it waits for. A crash loses at most a thousandth of the deadline, or 20 minutes if there is none.
+//! that it waits for. What a cheat's hour, or an order for a whole account, has left after ten intervals is forced together.
+//! A crash loses at most a thousandth of the deadline, or 20 minutes if there is none.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lattice::debts::MOST_LOSERS;
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Forcing, Hash, Lattice, LocalBody, Ref, Verdict};
+use kestrel_node::WaitingPayer;
 use kestrel_proof::{Flag, Flags};
 
 use crate::Settings;
@@ -34,6 +40,19 @@ const MOST_GAPS: u32 = 3;
 /// After a cheat's hour his sends are forced one a checkpoint, so that each is judged with all that the last has decided.
 /// After so many more intervals, all that are left are forced at once. One who is exposed late has as many from then.
 const INTERVALS_OF_GRACE: u32 = 10;
+/// The value of a [`Note::Forced`] whose order was for all of an account's waiting sends.
+pub(crate) const WHOLE_ACCOUNT: u64 = 1;
+/// The report names no more payers than this.
+const MOST_OVERDUE_PAYERS: usize = 100;
+
+/// An account's cheat's hour.
+#[derive(Clone, Copy)]
+struct Exposure {
+    /// It applies to the blocks up to this sequence number.
+    through: u32,
+    /// How long this process has known of it.
+    known_for: Duration,
+}
 
 pub(crate) struct Deadline {
     limit: Option<Duration>,
@@ -42,12 +61,15 @@ pub(crate) struct Deadline {
     looked_at: Option<Duration>,
     /// The blocks that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
-    /// Those of their accounts that have a cheat's hour, each with how long this process has known that.
-    exposed_for: BTreeMap<Address, Duration>,
+    /// Those of their accounts that have a cheat's hour.
+    exposed: BTreeMap<Address, Exposure>,
+    /// The last send of each order for a whole account, with how long this process has known of that order.
+    account_orders: BTreeMap<BlockId, Duration>,
     /// The held-up sends whose verdict was `waiting`.
     waiting: Vec<BlockId>,
     /// How long the oldest of those has waited.
     longest_wait: Duration,
+    overdue_payers: Arc<Vec<WaitingPayer>>,
     /// The sends that the last proposal postponed.
     postponed: Vec<BlockId>,
 }
@@ -60,9 +82,11 @@ impl Deadline {
             grace: settings.interval * INTERVALS_OF_GRACE,
             looked_at: None,
             waits: BTreeMap::new(),
-            exposed_for: BTreeMap::new(),
+            exposed: BTreeMap::new(),
+            account_orders: BTreeMap::new(),
             waiting: Vec::new(),
             longest_wait: Duration::ZERO,
+            overdue_payers: Arc::default(),
             postponed: Vec::new(),
         }
     }
@@ -83,9 +107,9 @@ impl Deadline {
         gap: Duration,
         time_counts: bool,
     ) {
-        // An account that has repaid since the last look must not be forced by the checkpoint that follows this one.
+        // An account whose fork has been decided since the last look must not be forced by the checkpoint that follows this one.
         let flags = Flags::from_blocks(lattice);
-        self.exposed_for.retain(|address, _| lattice.account(address).is_some_and(|it| has_cheats_hour(&flags, it)));
+        self.exposed = self.exposures(&flags, self.exposed.keys().filter_map(|it| lattice.account(it)), Duration::ZERO);
         if self.looked_at.is_some_and(|at| now < at + gap) {
             return;
         }
@@ -112,24 +136,51 @@ impl Deadline {
         held_up.extend(known.chain(inherited.keys().copied()).filter(is_open));
         let accounts = BTreeSet::from_iter(held_up.iter().map(|at| lattice.fields(*at).account));
         held_up.extend(accounts.iter().flat_map(|account| unanchored_fork_winners(lattice, *account)));
-        let exposed_before = std::mem::take(&mut self.exposed_for);
-        for account in accounts.into_iter().filter(|account| has_cheats_hour(&flags, *account)) {
-            let address = lattice.address(account);
-            let time = exposed_before.get(&address).map_or(Duration::ZERO, |time| *time + elapsed);
-            self.exposed_for.insert(address, time);
-        }
+        self.exposed = self.exposures(&flags, accounts.into_iter(), elapsed);
+        self.account_orders = self.aged_account_orders(cache, elapsed);
         for send in held_up {
             let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
             let waited = waited.max(inherited.get(&send).copied().unwrap_or_default());
-            let step = self.own_limit(&id.account).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
+            let step = self.own_limit(&id).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
             if waited > saved + step {
                 cache.set(Note::Waiting(id), waited.as_millis() as u64);
             }
             self.waits.insert(id, waited);
         }
         self.longest_wait = self.waiting.iter().map(|id| self.waits[id]).max().unwrap_or_default();
+        let mut payers = self.waiting_payers(lattice);
+        payers.retain(|payer| payer.longest_wait >= self.cheat_limit);
+        payers.truncate(MOST_OVERDUE_PAYERS);
+        self.overdue_payers = Arc::new(payers);
+    }
+
+    /// Those of these accounts that have a cheat's hour, `elapsed` after the last look.
+    fn exposures<S: BlockStore>(
+        &self,
+        flags: &Flags<S>,
+        accounts: impl Iterator<Item = Acct>,
+        elapsed: Duration,
+    ) -> BTreeMap<Address, Exposure> {
+        let mut exposed = BTreeMap::new();
+        for account in accounts {
+            let Some(through) = cheats_hour_through(flags, account) else { continue };
+            let address = flags.lattice().address(account);
+            let known_for = self.exposed.get(&address).map_or(Duration::ZERO, |it| it.known_for + elapsed);
+            exposed.insert(address, Exposure { through, known_for });
+        }
+        exposed
+    }
+
+    fn aged_account_orders(&self, cache: &NoteCache, elapsed: Duration) -> BTreeMap<BlockId, Duration> {
+        let mut orders = BTreeMap::new();
+        for (note, value) in cache.notes.range(Note::Forced(BlockId::FIRST)..) {
+            if let (Note::Forced(last), &WHOLE_ACCOUNT) = (note, value) {
+                orders.insert(*last, self.account_orders.get(last).map_or(Duration::ZERO, |age| *age + elapsed));
+            }
+        }
+        orders
     }
 
     /// Whether this waiting or postponed send is to be anchored now. Forcing a send forces those before it in its account.
@@ -141,20 +192,25 @@ impl Deadline {
         let has_waited = |limit: Option<Duration>| limit.is_some_and(|limit| self.waits.get(&id) >= Some(&limit));
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
         let is_ordered = cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some();
-        let has_had_grace = self.exposed_for.get(&id.account).is_some_and(|time| *time >= self.grace);
-        if has_had_grace && has_waited(self.cheat_limit.checked_add(self.grace)) {
+        let has_had_grace = self.exposure(&id).is_some_and(|it| it.known_for >= self.grace);
+        let is_hour_over = has_had_grace && has_waited(self.cheat_limit.checked_add(self.grace));
+        if is_hour_over || self.account_orders.range(id..=last).any(|(_, age)| *age >= self.grace) {
             Forcing::AtOnce
         } else if has_waited(self.limit) {
             Forcing::WithUpstream
-        } else if is_ordered || has_waited(self.own_limit(&id.account)) {
+        } else if is_ordered || has_waited(self.own_limit(&id)) {
             Forcing::Alone
         } else {
             Forcing::NotYet
         }
     }
 
-    fn own_limit(&self, account: &Address) -> Option<Duration> {
-        if self.exposed_for.contains_key(account) {
+    fn exposure(&self, id: &BlockId) -> Option<&Exposure> {
+        self.exposed.get(&id.account).filter(|it| id.seq <= it.through)
+    }
+
+    fn own_limit(&self, id: &BlockId) -> Option<Duration> {
+        if self.exposure(id).is_some() {
             Some(self.cheat_limit.min(self.limit.unwrap_or(Duration::MAX)))
         } else {
             self.limit
@@ -172,14 +228,43 @@ impl Deadline {
         waits.sort_by_key(|(id, waited)| (Reverse(*waited), *id));
         waits.into_iter()
     }
+
+    /// The same by payer, those who have waited longest first.
+    pub fn waiting_payers<S: BlockStore>(&self, lattice: &Lattice<S>) -> Vec<WaitingPayer> {
+        let mut payers = BTreeMap::new();
+        for id in &self.waiting {
+            let Some(LocalBody::Send { amount, .. }) = lattice.find(id).map(|at| lattice.fields(at).body) else {
+                continue;
+            };
+            let payer =
+                payers.entry(id.account).or_insert(WaitingPayer { address: id.account, ..WaitingPayer::default() });
+            payer.sends += 1;
+            payer.cents = payer.cents.saturating_add(amount.cents());
+            payer.longest_wait = payer.longest_wait.max(self.waits[id]);
+        }
+        let mut payers = Vec::from_iter(payers.into_values());
+        payers.sort_by_key(|payer| Reverse(payer.longest_wait));
+        payers
+    }
+
+    /// The first of those, if they had waited for as long as a cheat's hour at the last look.
+    pub fn overdue_payers(&self) -> Arc<Vec<WaitingPayer>> {
+        self.overdue_payers.clone()
+    }
 }
 
-/// A fork alone does not shorten an owner's wait for her money. Arrears, a second receive and a closing do.
-/// Short sends do not: a victim's fall due once she has been repaid, which she cannot know while she is cut off.
-/// Once she does know, her top-up waits behind the very send that the hour would force.
-fn has_cheats_hour<S: BlockStore>(flags: &Flags<S>, account: Acct) -> bool {
-    let has_unread_losers = flags.lattice().losers_of(account) > MOST_LOSERS;
-    flags.of(account) > Some(Flag::Conflict) && (has_unread_losers || !flags.is_only_short_or_topping_up(account))
+/// The last sequence number to which an account's cheat's hour applies, if it has one.
+fn cheats_hour_through<S: BlockStore>(flags: &Flags<S>, account: Acct) -> Option<u32> {
+    let lattice = flags.lattice();
+    match flags.of(account)? {
+        // No payee waits for this fork to be decided.
+        Flag::Conflict => None,
+        Flag::Cheat | Flag::Closed => Some(u32::MAX),
+        // The flag says nothing of a second receive among its losers, and more than so many are not read.
+        Flag::Arrears if lattice.losers_of(account) > MOST_LOSERS => Some(u32::MAX),
+        Flag::Arrears if lattice.is_forked(account) && lattice.has_claimed_twice(account) => Some(u32::MAX),
+        Flag::Arrears => unanchored_fork_winners(lattice, account).map(|at| lattice.fields(at).seq).max(),
+    }
 }
 
 fn unanchored_fork_winners<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {

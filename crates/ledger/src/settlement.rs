@@ -2,7 +2,7 @@
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
-use kestrel_node::{GatewayAnswer, SettlementReport};
+use kestrel_node::{GatewayAnswer, SettlementReport, WaitingPayer};
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Network, PostingHistory, SecretKey, Signature};
@@ -10,7 +10,7 @@ use kestrel_node::SettlementState as State;
 
 use crate::closings::Closings;
 use crate::database::{Note, NoteCache, awaited_version, gateway_list, gateways};
-use crate::deadline::Deadline;
+use crate::deadline::{Deadline, WHOLE_ACCOUNT};
 use crate::decisions::DecisionsRead;
 use crate::entry::{Content, Entry};
 use crate::evidence::Evidence;
@@ -154,6 +154,7 @@ impl Settlement {
             is_over_quota: self.closings.is_over_quota(),
             waiting_sends,
             longest_wait,
+            overdue_payers: self.deadline.overdue_payers(),
         }
     }
 
@@ -180,6 +181,11 @@ impl Settlement {
     /// The sends that wait for their money, oldest first, each with how long it has.
     pub fn waiting_sends(&self) -> impl ExactSizeIterator<Item = (BlockId, Duration)> {
         self.deadline.waiting()
+    }
+
+    /// The same by payer.
+    pub fn waiting_payers<S: BlockStore>(&self, lattice: &Lattice<S>) -> Vec<WaitingPayer> {
+        self.deadline.waiting_payers(lattice)
     }
 
     /// Takes the gateways that are linked, and their answers. Call it before [`Settlement::prepare`].
@@ -234,9 +240,16 @@ impl Settlement {
     pub fn force<S: BlockStore>(&mut self, lattice: &Lattice<S>, id: BlockId) -> bool {
         let is_waiting = lattice.find(&id).is_some_and(|send| lattice.waiting_sends().any(|at| at == send));
         if is_waiting {
-            self.notes.set(Note::Forced(id), 0);
+            self.notes.raise(Note::Forced(id), 0);
         }
         is_waiting
+    }
+
+    /// Ends the wait of all of an account's sends that wait now, and returns the last. Later ones wait as usual.
+    pub fn force_account<S: BlockStore>(&mut self, lattice: &Lattice<S>, payer: Address) -> Option<BlockId> {
+        let last = lattice.waiting_sends().map(|at| lattice.id(at)).filter(|id| id.account == payer).max()?;
+        self.notes.set(Note::Forced(last), WHOLE_ACCOUNT);
+        Some(last)
     }
 
     /// The next request, if one is due and none is away. The lattice must be settled.

@@ -173,6 +173,11 @@ impl Victim {
         self.process.lattice.status(self.process.lattice.find(id).unwrap()).is_final
     }
 
+    fn is_finally_applied(&self, id: &BlockId) -> bool {
+        let lattice = &self.process.lattice;
+        self.is_final(id) && lattice.status(lattice.find(id).unwrap()).verdict == Verdict::Applied
+    }
+
     fn restart(&mut self) {
         self.process.restart(&self.economy.fixture, SHORT);
     }
@@ -386,8 +391,8 @@ fn a_rival_that_beats_a_receive_does_not_start_the_cheat_s_hour_again() {
 }
 
 /// The payer's first send waits for an invented source, and its second for money that account 3 pays back out of the first.
-/// The payer forks after so many seconds. Says whether the second send is applied in the end.
-fn is_paid_back_in_time(exposed_after: u64) -> bool {
+/// Returns that second send.
+fn send_money_round() -> (Victim, BlockId) {
     let mut case = Victim::new();
     let grant = case.add(0, case.economy.blocks[ACCOUNTS as usize].0, case.pay(Victim::CHEAT, 5));
     let head = case.add(Victim::CHEAT, case.open(Victim::CHEAT), Body::Receive { source: grant });
@@ -397,17 +402,58 @@ fn is_paid_back_in_time(exposed_after: u64) -> bool {
     let back = case.add(3, claim, case.pay(Victim::CHEAT, 1));
     let head = case.add(Victim::CHEAT, first, Body::Receive { source: back });
     let second = case.add(Victim::CHEAT, head, case.pay(1, 1));
-    case.wait(exposed_after);
-    case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.pay(4, 1));
-    case.wait(120);
-    assert!(case.is_final(&second));
-    case.process.lattice.status(case.process.lattice.find(&second).unwrap()).verdict == Verdict::Applied
+    (case, second)
 }
 
 #[test]
-fn a_cheat_who_is_exposed_after_his_hour_still_has_the_grace() {
-    assert!(is_paid_back_in_time(10));
-    assert!(is_paid_back_in_time(200), "it has had no grace");
+fn a_cheat_who_claims_twice_after_his_hour_still_has_the_grace() {
+    for exposed_after in [10, 200] {
+        let (mut case, second) = send_money_round();
+        case.wait(exposed_after);
+        case.add(Victim::CHEAT, second, case.invented_claim());
+        case.wait(120);
+        assert!(case.is_finally_applied(&second), "it has had no grace");
+    }
+}
+
+#[test]
+fn a_cheat_whose_fork_is_decided_waits_until_his_account_is_forced_and_then_has_the_grace() {
+    for exposed_after in [10, 200] {
+        let (mut case, second) = send_money_round();
+        case.wait(exposed_after);
+        case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.pay(4, 1));
+        case.wait(120);
+        assert!(!case.is_final(&second), "arrears alone have ended the wait");
+        let overdue = case.process.settlement.report().overdue_payers;
+        let payer = overdue.iter().find(|payer| payer.address == second.account).expect("the console warns of him");
+        assert_eq!((payer.sends, payer.cents), (2, 11));
+
+        assert_eq!(case.process.settlement.force_account(&case.process.lattice, second.account), Some(second));
+        case.wait(20);
+        assert!(case.is_finally_applied(&second), "it has had no grace");
+        assert_eq!(*case.process.settlement.report().overdue_payers, []);
+        audit(&mut case.database, &case.process.lattice);
+    }
+}
+
+#[test]
+fn an_order_for_an_account_outlasts_a_restart_takes_no_longer_for_many_sends_and_spares_later_ones() {
+    let mut case = Victim::new();
+    let mut last = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    for _ in 0..200 {
+        last = case.add(Victim::CHEAT, last, case.pay(3, 1));
+    }
+    case.wait(5);
+    assert_eq!(*case.process.settlement.report().overdue_payers, []);
+    assert_eq!(case.process.settlement.force_account(&case.process.lattice, case.open(3).account), None);
+    assert_eq!(case.process.settlement.force_account(&case.process.lattice, last.account), Some(last));
+    let later = case.add(Victim::CHEAT, last, case.pay(3, 1));
+    case.wait(2);
+    case.restart();
+    case.wait(20);
+    assert!(case.is_final(&last));
+    case.wait(300);
+    assert!(!case.is_final(&later));
 }
 
 impl Victim {
@@ -421,8 +467,17 @@ impl Victim {
         self.wait(300);
         self.add(0, agencys_head, self.pay(1, 20));
         self.wait(5);
-        let lattice = &self.process.lattice;
-        self.is_final(&purchase) && lattice.status(lattice.find(&purchase).unwrap()).verdict == Verdict::Applied
+        self.is_finally_applied(&purchase)
+    }
+
+    /// Orders the account closed, and returns its heir's address.
+    fn close(&mut self, account: Address, heir: u64) -> Address {
+        let (fixture, heir) = (&self.economy.fixture, self.economy.fixture.address(heir));
+        let order = ClosingOrder::sign(&fixture.network, &fixture.key(0), account, heir, 1000);
+        let terms = ClosingTerms { given: 1, uncollected: None };
+        let order = ClosingInstruction::sign(&fixture.network, &fixture.key(0), account, order, terms);
+        self.process.settlement.hear_closing_orders([order], 30_000_000);
+        heir
     }
 
     /// The payer spends a grant of one cent twice. Returns the grant, the anchored winner, and the loser to this payee.
@@ -456,7 +511,7 @@ fn a_victim_who_has_not_heard_that_she_is_repaid_has_no_cheat_s_hour() {
 }
 
 #[test]
-fn nor_has_she_once_her_top_up_waits_behind_her_purchase() {
+fn a_top_up_that_waits_behind_a_purchase_gives_no_cheat_s_hour() {
     let mut case = Victim::new();
     let [grant, bounced, repayment] = repay_a_victim(&mut case);
     let claim = case.add(1, bounced, Body::Receive { source: case.id(grant, &case.pay(1, 20)) });
@@ -479,15 +534,11 @@ fn nor_has_she_once_her_top_up_waits_behind_her_purchase() {
 }
 
 #[test]
-fn nor_has_her_new_phone_once_it_tops_up_what_it_has_inherited() {
+fn an_heir_who_tops_up_what_she_has_inherited_has_no_cheat_s_hour() {
     const HEIR: u64 = 3;
     let mut case = Victim::new();
     let [grant, bounced, _] = repay_a_victim(&mut case);
-    let (fixture, heir) = (&case.economy.fixture, case.economy.fixture.address(HEIR));
-    let order = ClosingOrder::sign(&fixture.network, &fixture.key(0), bounced.account, heir, 1000);
-    let terms = ClosingTerms { given: 1, uncollected: None };
-    let order = ClosingInstruction::sign(&fixture.network, &fixture.key(0), bounced.account, order, terms);
-    case.process.settlement.hear_closing_orders([order], 30_000_000);
+    let heir = case.close(bounced.account, HEIR);
     let claim = case.add(HEIR, case.open(HEIR), Body::Receive { source: case.id(grant, &case.pay(HEIR, 20)) });
     let purchase = case.add(HEIR, claim, case.pay(4, 20));
     case.wait(300);
@@ -523,9 +574,50 @@ fn a_short_send_does_not_spare_a_cheat_whose_second_receive_has_lost() {
 
 /// She has forked on an old disk, and the loser has come to town while she is cut off. A cheat has the same blocks.
 #[test]
-#[should_panic(expected = "an honest send is forced")]
-fn nor_has_an_owner_who_has_not_heard_that_she_has_forked() {
+fn an_owner_who_has_not_heard_that_she_has_forked_has_no_cheat_s_hour() {
     let mut case = Victim::new();
     let [grant, winner, _] = case.spend_twice(1, 5);
     assert!(case.waits_for_honest_money(grant, winner), "an honest send is forced");
+}
+
+#[test]
+fn an_heir_who_confirms_a_purchase_that_the_closing_rejected_has_no_cheat_s_hour() {
+    const HEIR: u64 = 3;
+    let mut case = Victim::new();
+    let (minted, closed) = (case.economy.blocks[ACCOUNTS as usize].0, case.open(1));
+    case.wait(5);
+    case.close(closed.account, HEIR);
+    case.wait(5);
+    let rejected = case.add(1, closed, case.pay(5, 7));
+    let claim = case.add(HEIR, case.open(HEIR), Body::Receive { source: case.id(minted, &case.pay(HEIR, 30)) });
+    let purchase = case.add(HEIR, claim, case.pay(4, 20));
+    let lattice = &case.process.lattice;
+    let debt = debts::Debts::new(lattice).lost(lattice.account(&rejected.account).unwrap()).pop().unwrap();
+    let repayment = debt.repayment(lattice, debt.cents.try_into().unwrap(), 0);
+    let repayment = case.add(HEIR, purchase, repayment);
+    case.wait(300);
+    assert!(!case.is_final(&purchase), "an honest send is forced");
+
+    case.add(0, minted, case.pay(HEIR, 30));
+    case.wait(5);
+    assert!(case.is_finally_applied(&purchase) && case.is_finally_applied(&repayment));
+}
+
+/// An account has some waiting sends, and a double spend at any place among them, or before them.
+#[test]
+fn a_cheat_s_hour_forces_the_sends_that_keep_a_double_spend_undecided_and_no_others() {
+    for (sends, fork_at) in [1, 2, 5, 30].into_iter().flat_map(|sends| (0..=sends).map(move |at| (sends, at))) {
+        let mut case = Victim::new();
+        case.process.restart(&case.economy.fixture, Settings { most: Settings::DEFAULT.most, ..SHORT });
+        let mut chain = vec![case.add(1, case.open(1), case.invented_claim())];
+        for _ in 0..sends {
+            chain.push(case.add(1, *chain.last().unwrap(), case.pay(3, 1)));
+        }
+        let parent = if fork_at == 0 { case.open(1) } else { chain[fork_at - 1] };
+        let loser = (1..).map(|cents| case.pay(4, cents)).find(|body| case.id(parent, body) > chain[fork_at]).unwrap();
+        let loser = case.add(1, parent, loser);
+        case.wait(150);
+        let forced = chain[1..].iter().filter(|send| case.is_final(send)).count();
+        assert!(case.is_final(&loser) && forced == fork_at, "{forced} of {sends} are forced for a fork at {fork_at}");
+    }
 }

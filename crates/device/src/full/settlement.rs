@@ -96,6 +96,21 @@ pub struct SettlementReport {
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
     pub longest_wait: Duration,
+    /// The payers whose sends have waited for as long as a cheat's hour, the longest first. Their payees may need somebody to act.
+    pub overdue_payers: Arc<Vec<WaitingPayer>>,
+}
+
+/// An account with sends that the ledger cannot anchor, because their money has not come.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct WaitingPayer {
+    /// The account.
+    pub address: Address,
+    /// How many such sends it has.
+    pub sends: usize,
+    /// Their sum.
+    pub cents: u64,
+    /// How long the oldest has waited.
+    pub longest_wait: Duration,
 }
 
 impl SettlementReport {
@@ -126,6 +141,7 @@ impl From<SettlementState> for SettlementReport {
             is_over_quota: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,
+            overdue_payers: Arc::default(),
         }
     }
 }

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use indicatif::HumanDuration;
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{Address, BlockId};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::client::api::Api;
-use crate::client::words::{list, text};
+use crate::client::words::{amount, list, text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,11 +20,28 @@ pub enum Command {
     Overrule(Ledger),
     /// Have it anchor a waiting send now. If the payer's settled money does not cover it, it is rejected for good
     Force {
-        /// The send's id
-        id: BlockId,
+        /// The send's id, or a payer's address for all of that account's sends that wait now
+        #[arg(value_name = "ID|ADDRESS", value_parser = Forced::parse)]
+        forced: Forced,
         #[command(flatten)]
         ledger: Ledger,
     },
+}
+
+#[derive(Clone)]
+pub enum Forced {
+    Send(BlockId),
+    Account(Address),
+}
+
+impl Forced {
+    fn parse(text: &str) -> Result<Self> {
+        match (text.parse(), text.parse()) {
+            (Ok(id), _) => Ok(Self::Send(id)),
+            (_, Ok(address)) => Ok(Self::Account(address)),
+            _ => bail!("it is neither a send's id nor an address; `kestrel settlement show` lists both"),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -42,9 +59,13 @@ pub fn run(command: Command) -> Result<()> {
             list(&answer["forgotten_gateways"]).for_each(|gateway| println!("Gave up on {}.", text(gateway)));
             println!("The ledger signs from now on.");
         }
-        Command::Force { id, ledger } => {
+        Command::Force { forced: Forced::Send(id), ledger } => {
             ledger.post("settlement/forced-sends", &json!({ "id": id.to_string() }))?;
             println!("The ledger will anchor that send, and any before it in its account.");
+        }
+        Command::Force { forced: Forced::Account(payer), ledger } => {
+            let answer = ledger.post("settlement/forced-sends", &json!({ "account": payer.to_string() }))?;
+            println!("The ledger will anchor that account's waiting sends, up to {}.", text(&answer["id"]));
         }
     }
     Ok(())
@@ -77,6 +98,11 @@ fn show(overview: &Value) {
     let of_deadline = if deadline.is_null() { String::new() } else { format!(" of {}", time(deadline)) };
     for send in list(&overview["waiting_sends"]) {
         println!("Send {} has waited {}{of_deadline}.", text(&send["id"]), time(&send["waited_seconds"]));
+    }
+    for payer in list(&overview["waiting_payers"]) {
+        let (address, sum) = (text(&payer["address"]), amount(&payer["cents"]));
+        let longest = time(&payer["waited_seconds"]);
+        println!("Payer {address} has {} waiting sends, of {sum} in all, for up to {longest}.", payer["sends"]);
     }
 }
 

@@ -79,6 +79,23 @@ fn a_waiting_send_is_anchored_when_the_agency_says_so() {
 }
 
 #[test]
+fn the_console_names_a_payer_who_is_overdue_and_the_agency_forces_that_whole_account() {
+    let valley = Valley::forge();
+    let id = overspend(&valley, 1);
+    let (ledger, gateway) = (valley.ledger("--cheat-deadline 3"), valley.gateway(1));
+    let overdue = || ledger.call("GET /v1/console", "").map(|it| it["waiting_payers"][0].clone());
+    let payer = PATIENCE.wait_for(|| overdue().filter(Value::is_object));
+    assert_eq!(payer["address"], id.account.to_string());
+    assert_eq!((&payer["sends"], &payer["cents"]), (&json!(1), &json!(1500)));
+    assert!(valley.output("settlement show --data net/ledger").unwrap().contains(&format!("Payer {}", id.account)));
+    let force = format!("settlement force {} --data net/ledger", id.account);
+    assert!(valley.output(&force).unwrap().contains(&id.to_string()));
+    is_forced(&gateway, id);
+    assert!(valley.output(&force).unwrap_err().contains("no send of that account that waits"));
+    assert!(valley.output("settlement force nobody --data net/ledger").unwrap_err().contains("neither"));
+}
+
+#[test]
 fn the_waiting_send_of_a_proven_cheat_is_anchored_at_his_shorter_deadline() {
     let valley = Valley::forge();
     let (id, started) = (overspend(&valley, 2), Instant::now());

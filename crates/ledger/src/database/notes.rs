@@ -20,7 +20,8 @@ pub enum Note {
     Gateway(Address),
     /// This send has been waiting for at least so many milliseconds.
     Waiting(BlockId),
-    /// The agency has said to anchor this send without waiting any longer.
+    /// The agency has said to anchor this send, and those before it, without waiting any longer. The value is 1 if the order
+    /// was for the whole account.
     Forced(BlockId),
     /// From format 4, and removed once an entry has it: the closing of this account counts against the daily quota.
     /// The value is when, in minutes since 1970.

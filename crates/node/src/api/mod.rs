@@ -13,6 +13,7 @@ mod problem;
 mod reports;
 mod standings;
 mod token;
+mod waiting_payer;
 
 use std::io;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use token::Token;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+pub use waiting_payer::WaitingPayerView;
 
 pub(crate) use self::reports::Counts;
 

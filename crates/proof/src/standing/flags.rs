@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::{Debt, Debts};
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, Lattice, Purpose, Ref, Verdict};
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, Ref, Verdict};
 
 use super::{Conflict, Finding, Flag, Standings};
 
@@ -91,29 +91,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
 
     /// Whether an account is in arrears only by short sends, which money that is on its way to it may pay.
     pub fn is_only_short(&self, account: Acct) -> bool {
-        self.owes_only(account, |debts| debts.due_short(account))
-    }
-
-    /// The same, or by top-ups of those or of inherited ones that wait, as every send does behind a waiting one.
-    pub fn is_only_short_or_topping_up(&self, account: Acct) -> bool {
-        let lattice = self.lattice;
-        let is_waiting_top_up = |debt: &Debt| {
-            let Body::Send { purpose: Some(purpose), .. } = lattice.block(debt.send).body else { return false };
-            let Purpose::Repays { send, .. } = *purpose else { return false };
-            let is_hers = |payer| payer == account || self.debts.heirs(payer).last() == Some(&account);
-            let is_final_and_short = |at| lattice.is_anchored(at) && lattice.status(at).verdict == Verdict::Unfunded;
-            lattice.status(debt.send).verdict == Verdict::Waiting
-                && lattice.find(&send).is_some_and(|at| is_final_and_short(at) && is_hers(lattice.fields(at).account))
-        };
-        self.owes_only(account, |debts| {
-            debts.stuck(account).into_iter().filter(is_waiting_top_up).chain(debts.due_short(account)).collect()
-        })
-    }
-
-    /// Whether an account is in arrears, and only by these debts and those that it has inherited.
-    fn owes_only(&self, account: Acct, own: impl Fn(&Debts<S>) -> Vec<Debt>) -> bool {
         let is_short = |debts: &Debts<S>| {
-            let short = own(debts).into_iter().chain(debts.inherited(account));
+            let short = debts.due_short(account).into_iter().chain(debts.inherited(account));
             let cents = short.fold(0, |cents: u64, debt| cents.saturating_add(debt.cents));
             // A sum that has saturated would hide any other debt, and no money can pay it.
             !debts.is_in_arrears(account) || (1..u64::MAX).contains(&cents) && debts.arrears(account) == cents

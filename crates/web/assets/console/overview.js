@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, finality, person, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
+import { waitingPayersCard } from "./waiting-payers.js";
 
 const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", redeemed: "out", reserve: "agency" };
 
@@ -22,6 +23,7 @@ export function overview([skip], watch) {
   return [
     card("money", t("issued"), totals),
     h("div.pair", {}, card("spends", t("double-spends"), spends), card("gateways", t("gateways"), gateways)),
+    waitingPayersCard(watch),
     standingsCard(watch),
     card("forfeits", t("forfeits"), forfeits),
     exports(),

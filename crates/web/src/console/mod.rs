@@ -36,7 +36,7 @@ use axum::http::StatusCode;
 use axum::{Json, middleware};
 use kestrel_agency::Money;
 use kestrel_lattice::Address;
-use kestrel_node::api::{Problem, Site};
+use kestrel_node::api::{Problem, Site, WaitingPayerView};
 use kestrel_node::{Device, Halt, Handle, Options};
 use kestrel_phone::Phone;
 use kestrel_store::Folder;
@@ -200,6 +200,8 @@ struct Overview {
     halt: Option<&'static str>,
     /// On a ledger, the hosts of the notaries that do not answer.
     absent_notaries: Vec<String>,
+    /// On a ledger, the payers whose sends have waited for as long as a cheat's hour.
+    waiting_payers: Vec<WaitingPayerView>,
     /// On a ledger, all that it has heard from. On a gateway, itself.
     gateways: Vec<gateways::Gateway>,
     /// This node's clock, in seconds since 1970.
@@ -250,6 +252,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             awaits_gateways: device.settlement().is_some_and(|report| !report.awaited_gateways.is_empty()),
             halt: device.halt().map(Halt::name),
             absent_notaries: absent_notaries(device),
+            waiting_payers: overdue_payers(device),
             gateways,
             now: now(),
         }
@@ -269,6 +272,11 @@ impl Console {
 fn absent_notaries(device: &Device<Folder>) -> Vec<String> {
     let Some(report) = device.settlement().filter(|report| report.is_caught_up) else { return Vec::new() };
     report.absent_notaries().map(|notary| notary.host.clone()).collect()
+}
+
+fn overdue_payers(device: &Device<Folder>) -> Vec<WaitingPayerView> {
+    let Some(report) = device.settlement() else { return Vec::new() };
+    report.overdue_payers.iter().map(WaitingPayerView::from).collect()
 }
 
 /// A node that knows only part of history must not report that the rest never happened.

@@ -9,10 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Body, Posting, Verdict};
+use kestrel_lattice::{BlockId, Body, Posting, Verdict};
 use kestrel_ledger::Entry;
 
 use super::Outcome;
+use super::standing::CheatsHours;
 use crate::scenes::Scene;
 use crate::world::World;
 use crate::{Checked, Event};
@@ -27,7 +28,7 @@ pub struct View {
     pub number: u64,
     /// Its blocks that were not final.
     outcomes: BTreeMap<BlockId, Outcome>,
-    cheats: BTreeSet<Address>,
+    cheats: CheatsHours,
     /// See [`World::ledger_time`].
     time: Duration,
 }
@@ -52,7 +53,7 @@ impl World {
         let lattice = self.hosts[host].process.as_ref().expect("it is running").device.lattice();
         let open = lattice.refs(0..lattice.len()).filter(|at| !lattice.status(*at).is_final);
         let outcomes: BTreeMap<_, _> = open.map(|at| (lattice.id(at), Outcome::of(lattice, at))).collect();
-        let mut cheats = BTreeSet::new();
+        let mut cheats = CheatsHours::default();
         if outcomes.values().any(|outcome| outcome.verdict != Verdict::Applied) {
             let blocks: Vec<_> = lattice.refs(0..lattice.len()).map(|at| (lattice.id(at), lattice.block(at))).collect();
             cheats = self.oracle.accounts_with_cheats_hour(lattice);
@@ -193,7 +194,7 @@ impl World {
     fn check_forced(&mut self, view: &View, id: &BlockId, posted: &BTreeSet<BlockId>) -> Checked {
         let (waited, settings) = (self.waited(view, id), self.plan.settings);
         let own_wait = view.time - self.oracle.waiting_since[id];
-        if view.cheats.contains(&id.account) && waited >= settings.cheat_deadline {
+        if view.cheats.covers(id) && waited >= settings.cheat_deadline {
             self.coverage.note_if(own_wait < settings.cheat_deadline, Event::ForcedOnRivalsTime);
             self.coverage.note(Event::ForcedCheat);
             return Ok(());
@@ -264,7 +265,7 @@ impl World {
 
     fn is_past_grace(&self, view: &View, id: &BlockId) -> bool {
         let settings = self.plan.settings;
-        view.cheats.contains(&id.account)
+        view.cheats.covers(id)
             && self.waited(view, id) >= settings.cheat_deadline + settings.interval * INTERVALS_OF_GRACE
     }
 

@@ -47,9 +47,9 @@ impl Oracle {
         losers.iter().any(|(loser, cents)| *cents > named.get(loser).copied().unwrap_or(0))
     }
 
-    /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour. It asks the product who is in
-    /// arrears, and panics unless the answer lies between two plain bounds.
-    pub(super) fn accounts_with_cheats_hour(&self, lattice: &Lattice<impl BlockStore>) -> BTreeSet<Address> {
+    /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour, each with the last sequence
+    /// number that it may force. It asks the product who is in arrears, and panics unless the answer lies between two plain bounds.
+    pub(super) fn accounts_with_cheats_hour(&self, lattice: &Lattice<impl BlockStore>) -> CheatsHours {
         let mut blocks = BTreeMap::<Address, BTreeMap<BlockId, Verdict>>::new();
         for at in lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at)) {
             let id = lattice.id(at);
@@ -61,42 +61,45 @@ impl Oracle {
             _ => false,
         };
         let may_owe = |account: Address| blocks.get(&account).is_some_and(|held| held.iter().any(has_rejection));
-        let (views, mut accounts) = ([Debts::new(lattice), Debts::settled(lattice)], BTreeSet::new());
+        let (views, mut accounts) = ([Debts::new(lattice), Debts::settled(lattice)], CheatsHours::default());
         for (&address, held) in &blocks {
             let account = lattice.account(&address).expect("it has blocks");
             let is_in_arrears = views.iter().any(|debts| debts.is_in_arrears(account));
-            let is_waiting_top_up = |send| {
-                let Body::Send { purpose: Some(purpose), .. } = lattice.block(send).body else { return false };
-                let Purpose::Repays { send: named, .. } = *purpose else { return false };
-                let Some(payer) = lattice.account(&named.account) else { return false };
-                held.get(&lattice.id(send)) == Some(&Verdict::Waiting)
-                    && (payer == account || views[0].predecessors(account).contains(&payer))
-                    && blocks.get(&named.account).and_then(|it| it.get(&named)) == Some(&Verdict::Unfunded)
-                    && named.seq < lattice.anchored(payer)
-            };
-            let owes_beyond_short_sends = |debts: &Debts<_>| {
-                let mut short = [debts.due_short(account), debts.inherited(account)].concat();
-                short.extend(debts.stuck(account).into_iter().filter(|debt| is_waiting_top_up(debt.send)));
-                let cents: u128 = short.iter().map(|debt| u128::from(debt.cents)).sum();
-                debts.is_in_arrears(account) && (cents == 0 || cents != u128::from(debts.arrears(account)))
-            };
-            let owes_for_losers =
-                is_in_arrears && lattice.heir(account).is_some() || views.iter().any(owes_beyond_short_sends);
             if is_in_arrears {
                 let has_cause = may_owe(address) || self.closed_to(address).any(may_owe);
                 assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
             }
-            if !owes_for_losers && address != lattice.network().agency_address() {
+            if !is_in_arrears && address != lattice.network().agency_address() {
                 let by_agency = blocks.values().flatten().filter(|(id, _)| self.compensates(id, address));
                 let is_unpaid =
                     self.is_any_purchase_unpaid(held.iter().chain(by_agency).map(|(id, verdict)| (*id, *verdict)));
                 assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears for it");
             }
-            if owes_for_losers || self.has_second_receive(&held.keys().copied().collect()) {
-                accounts.insert(address);
+            if lattice.heir(account).is_some() || self.has_second_receive(&held.keys().copied().collect()) {
+                accounts.0.insert(address, u32::MAX);
+            } else if is_in_arrears && let Some(seq) = self.last_undecided_fork(held, lattice.anchored(account)) {
+                accounts.0.insert(address, seq);
             }
         }
         accounts
+    }
+
+    /// The highest place, beyond an account's anchored blocks, at which a winner has a rival.
+    fn last_undecided_fork(&self, held: &BTreeMap<BlockId, Verdict>, anchored: u32) -> Option<u32> {
+        let (losers, winners): (Vec<_>, Vec<_>) = held.keys().partition(|id| held[id] == Verdict::Lost);
+        let prev = |id: &BlockId| self.blocks[id].prev_id();
+        let forks = BTreeSet::from_iter(losers.into_iter().map(prev));
+        winners.into_iter().filter(|id| id.seq >= anchored && forks.contains(&prev(id))).map(|id| id.seq).max()
+    }
+}
+
+/// For each account that has a cheat's hour, the last sequence number to which that applies.
+#[derive(Default)]
+pub(super) struct CheatsHours(BTreeMap<Address, u32>);
+
+impl CheatsHours {
+    pub fn covers(&self, id: &BlockId) -> bool {
+        self.0.get(&id.account).is_some_and(|last| id.seq <= *last)
     }
 }
 
