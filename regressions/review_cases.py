@@ -117,15 +117,17 @@ def commands_abort_when_their_reader_has_gone(binary: Path, trigger: bool) -> tu
             "history --data agency",
             "key phrase --key agency.key",
             "completions bash",
+            "key address --key agency.key",
+            "programmes --data agency",
+            "no-such-command",
         ):
             reader, writer = os.pipe()
             os.close(reader)
             out = writer if trigger else subprocess.DEVNULL
-            ends[line] = subprocess.run(
-                [binary, *line.split()], cwd=office.dir, stdout=out, stderr=subprocess.DEVNULL
-            ).returncode
+            ends[line] = subprocess.run([binary, *line.split()], cwd=office.dir, stdout=out, stderr=out).returncode
             os.close(writer)
-        return -signal.SIGABRT not in ends.values(), json.dumps(ends)
+        # A panic ends a debug build of an earlier release with 101.
+        return not {-signal.SIGABRT, 101} & set(ends.values()), json.dumps(ends)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,10 @@
 //! A [`scenario`] gives a [`plan`], from which a [`mesh::Mesh`] is started. All that clients send to it and are told
 //! goes into a [`history`]. When it has settled and stopped, [`check`] judges that record, whoever made it.
 
+// Unlike the standard ones, these do not panic once their reader has gone, as `head` soon has.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod aimed;
 pub mod check;
 mod client;
