@@ -8,6 +8,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | **The core** | [rule](rule.md) | The first rule: rewind accounts and play them forward in causal order. |
 | | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
 | | [lien](lien.md) | Money that comes after a forced send is forfeited, in logarithmic time. |
+| | [the-ledger-never-guesses](the-ledger-never-guesses.md) | Arrears give no cheat's hour, gateways keep the roster, and a second process asks before it denies. |
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |

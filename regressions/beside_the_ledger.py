@@ -64,14 +64,15 @@ def an_empty_ledger_makes_new_notaries_a_quorum(binary: Path, trigger: bool) -> 
 
 @case
 def new_notaries_that_a_lagging_gateway_has_filled_pass_for_a_quorum(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The same, but the empty ledger gets that gateway's checkpoints, and waits for a second gateway that has more."""
+    """The same, but the empty ledger gets that gateway's checkpoints, and waits for a second gateway that has more.
+    Neither has kept the roster."""
     return refill_from_a_lagging_gateway(binary, trigger, "a-G b-G2")
 
 
 @case
 def new_notaries_take_over_from_a_gateway_on_an_old_disk(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The same with one gateway, on an old disk. The ledger has then heard all its gateways."""
-    return refill_from_a_lagging_gateway(binary, trigger, "a-G")
+    """The same with one gateway, on an old disk that has the roster. The ledger has then heard all its gateways."""
+    return refill_from_a_lagging_gateway(binary, trigger, "a-G", keeps_roster=True)
 
 
 @case
@@ -81,7 +82,7 @@ def filled_notaries_pass_if_the_only_side_is_empty(binary: Path, trigger: bool) 
 
 
 def refill_from_a_lagging_gateway(
-    binary: Path, loses_rosters: bool, links: str, has_sides: bool = True
+    binary: Path, loses_rosters: bool, links: str, has_sides: bool = True, keeps_roster: bool = False
 ) -> tuple[bool, str]:
     with notarised(binary, links) as mesh:
         payer, payee, ledger = mesh["a G L"]
@@ -91,6 +92,9 @@ def refill_from_a_lagging_gateway(
             node.kill()
         if loses_rosters:
             lose_rosters(mesh)
+        if not keeps_roster:
+            for file in mesh.folder.glob("*/roster.log"):
+                file.unlink()
         appoint(mesh, [it.member for it in new_notaries(mesh)])
         shutil.rmtree(ledger.data)
         ok(mesh, "create-ledger", *NET, "--data", ledger.data)
@@ -138,9 +142,9 @@ def restarted_kiosk_behind_a_closed_relay_cannot_sign(binary: Path, trigger: boo
 
 
 @case
-def huge_overdrafts_spare_a_cheat_his_hour(binary: Path, trigger: bool) -> tuple[bool, str]:
+def huge_overdrafts_hide_a_waiting_cheat_from_the_agency(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A cheat owes for a lost send and for three overdrafts, which with the trigger add up to over 2^64 cents. A later
-    send of his then reaches the ledger without its source."""
+    send of his then reaches the ledger without its source. The console must name him, and one order end the wait."""
     rig.HOST = rig.own_host()
     with World(binary) as world:
         overdrafts = [("a", 1, 2, 2**63 - 1 if trigger else 2**60, 0)] * 3
@@ -162,8 +166,12 @@ def huge_overdrafts_spare_a_cheat_his_hour(binary: Path, trigger: bool) -> tuple
             (world.root / "cheat" / name).unlink(missing_ok=True)
         world.start("cheat", 1, "node", ["--peer", f"{rig.HOST}:{world.gateway(7, 'net/b').port}"])
         need(lambda: ledger.status()["waiting_sends"], "waiting send")
-        waiting = poll(lambda: ledger.status()["waiting_sends"], lambda count: not count, 50)
-        return not waiting, f"{waiting} sends wait after five cheat's hours"
+        overdue = poll(lambda: ledger.call("console")["waiting_payers"], bool, 50)
+        if [payer["address"] for payer in overdue] != [world.address[1]]:
+            return False, f"the console names {overdue} after five cheat's hours"
+        world.run("settlement", "force", world.address[1], "--data", "net/ledger")
+        waiting = poll(lambda: ledger.status()["waiting_sends"], lambda count: not count, 40)
+        return not waiting, f"{waiting} sends wait after the order"
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 //!
 //! A listening ledger asks each gateway for the highest number that it holds under the ledger's signature. An old disk
 //! also has an old list of gateways, so each gateway keeps a copy of that list, and gives it back with its first answer.
+//! So it does with the roster of notaries, which a ledger that has lost its database may not have been given.
 //!
 //! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
 
@@ -14,9 +15,11 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer, session};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::any_role::AnyRole;
-use crate::message::gateway::{GatewayList, GatewayMessage, MOST_GATEWAYS};
+use crate::message::gateway::{EncodedRoster, GatewayList, GatewayMessage, MOST_GATEWAYS};
 use crate::rivals::SentRivals;
 use crate::{Device, Halt};
 
@@ -24,6 +27,8 @@ use crate::{Device, Halt};
 pub const GATEWAYS_FILE: &str = "gateways.log";
 /// The file in which it records the last checkpoint that the ledger may have sent through it on a circuit.
 const RELAYED_FILE: &str = "relayed-checkpoint.log";
+/// The file in which it keeps the roster of the ledger's notaries.
+const ROSTER_FILE: &str = "roster.log";
 
 /// What a gateway has told a listening ledger.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -32,6 +37,8 @@ pub struct GatewayAnswer {
     pub highest: u64,
     /// Its copy of the ledger's list.
     pub list: GatewayList,
+    /// The last roster that the ledger has given it.
+    pub roster: Option<EncodedRoster>,
 }
 
 /// The state of that exchange on one link.
@@ -39,6 +46,7 @@ pub struct GatewayAnswer {
 pub(crate) struct GatewayLink {
     /// At the ledger: the entries that it has sent, when it last asked, and the answer.
     told: GatewayList,
+    told_roster: Option<u64>,
     asked_at: Option<Duration>,
     answer: Option<GatewayAnswer>,
     /// The highest number that the gateway has recorded, and when it was last asked to record a higher one.
@@ -51,6 +59,7 @@ pub(crate) struct GatewayLink {
     has_asked_for_unanchored: bool,
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
+    unsaved_roster: Option<EncodedRoster>,
     question: Option<bool>,
     /// At both ends: the last [`GatewayMessage::Halt`].
     pub halt: Option<Halt>,
@@ -116,16 +125,18 @@ impl<D: Disk> Device<D> {
         match message {
             GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
             GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
+            GatewayMessage::Roster(roster) if is_from_ledger => link.unsaved_roster = Some(roster),
             GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
             GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(peer, number),
             GatewayMessage::Halt(halt) if is_from_ledger => link.halt = halt,
             GatewayMessage::Recorded(number) if number > link.recorded => {
                 (link.recorded, link.record_asked_at) = (number, None);
             }
-            GatewayMessage::Held { highest, list } if is_listening => {
+            GatewayMessage::Held { highest, list, roster } if is_listening => {
                 let answer = link.answer.get_or_insert_default();
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
+                answer.roster = roster.or(answer.roster.take());
             }
             GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(peer),
             GatewayMessage::Unanchored(chains) if !self.role.has_owner() => {
@@ -175,6 +186,10 @@ impl<D: Disk> Device<D> {
                 due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
                 link.told.clone_from(&report.gateways);
             }
+            if let Some(roster) = report.roster.as_deref().filter(|roster| link.told_roster != Some(roster.serial)) {
+                link.told_roster = Some(roster.serial);
+                due.push((peer, GatewayMessage::Roster(roster.clone())));
+            }
             if link.halt != halt {
                 link.halt = halt;
                 due.push((peer, GatewayMessage::Halt(halt)));
@@ -194,15 +209,19 @@ impl<D: Disk> Device<D> {
         // The rest of a bundle may have later checkpoints.
         let may_answer = !self.is_admitting();
         let mut unsaved = GatewayList::new();
-        let mut questions = Vec::new();
+        let (mut questions, mut rosters) = (Vec::new(), Vec::new());
         for (&peer, neighbour) in &mut self.cx.neighbours {
             let link = &mut neighbour.gateway;
             if !self.cx.storage_full {
                 merge(&mut unsaved, std::mem::take(&mut link.unsaved));
+                rosters.extend(link.unsaved_roster.take());
             }
             if may_answer && let Some(with_list) = link.question.take() {
                 questions.push((peer, with_list));
             }
+        }
+        for roster in rosters {
+            self.keep_roster(&roster);
         }
         if unsaved.is_empty() && questions.is_empty() {
             return;
@@ -212,7 +231,8 @@ impl<D: Disk> Device<D> {
         let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed()) };
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
-            self.cx.send(peer, GatewayMessage::Held { highest, list });
+            let roster = if with_list { self.read_for_ledger(ROSTER_FILE) } else { None };
+            self.cx.send(peer, GatewayMessage::Held { highest, list, roster });
         }
     }
 
@@ -224,23 +244,43 @@ impl<D: Disk> Device<D> {
     }
 
     fn highest_relayed(&mut self) -> u64 {
-        let ledger = self.role.network().ledger().address();
-        let records = RecordLog::read::<(Address, u64)>(&mut self.cx.disk, RELAYED_FILE).map(|records| records.sound);
-        records.unwrap_or_default().into_iter().find(|(key, _)| *key == ledger).map_or(0, |(_, number)| number)
+        self.read_for_ledger(RELAYED_FILE).unwrap_or(0)
     }
 
     /// If the disk is full it says nothing, and the ledger asks again.
     fn record_relayed(&mut self, peer: Peer, number: u64) {
-        if number > self.highest_relayed() {
-            let record = (self.role.network().ledger().address(), number);
-            let opened = RecordLog::open::<(Address, u64)>(&mut self.cx.disk, RELAYED_FILE.into());
-            match opened.map(|(mut log, _)| log.replace(&mut self.cx.disk, &[record])) {
-                Ok(Ok(())) => {}
-                Ok(Err(ReplaceError::Fatal(error))) => return self.cx.note_sync(Err(error)),
-                _ => return,
-            }
+        if number <= self.highest_relayed() || self.save_for_ledger(RELAYED_FILE, &number) {
+            self.cx.send(peer, GatewayMessage::Recorded(number));
         }
-        self.cx.send(peer, GatewayMessage::Recorded(number));
+    }
+
+    /// A ledger on an old disk may give an earlier roster than the one that is kept.
+    fn keep_roster(&mut self, roster: &EncodedRoster) {
+        let kept = self.read_for_ledger::<EncodedRoster>(ROSTER_FILE);
+        if kept.is_none_or(|kept| kept.serial < roster.serial) && !self.save_for_ledger(ROSTER_FILE, roster) {
+            tracing::error!("cannot save the roster of the ledger's notaries");
+        }
+    }
+
+    /// What a file holds for the present ledger key.
+    fn read_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str) -> Option<T> {
+        let ledger = self.role.network().ledger().address();
+        let records = RecordLog::read::<(Address, T)>(&mut self.cx.disk, file).ok()?.sound;
+        records.into_iter().find(|(key, _)| *key == ledger).map(|(_, value)| value)
+    }
+
+    /// Replaces that, and says whether the new value is durable.
+    fn save_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str, value: &T) -> bool {
+        let record = (self.role.network().ledger().address(), value);
+        let opened = RecordLog::open::<(Address, T)>(&mut self.cx.disk, file.into());
+        match opened.map(|(mut log, _)| log.replace(&mut self.cx.disk, &[record])) {
+            Ok(Ok(())) => true,
+            Ok(Err(ReplaceError::Fatal(error))) => {
+                self.cx.note_sync(Err(error));
+                false
+            }
+            _ => false,
+        }
     }
 
     /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.

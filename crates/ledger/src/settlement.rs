@@ -3,6 +3,7 @@
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
 use kestrel_node::{GatewayAnswer, SettlementReport, WaitingPayer};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Network, PostingHistory, SecretKey, Signature};
@@ -145,6 +146,7 @@ impl Settlement {
             awaited_gateways: self.awaited_gateways(),
             is_listening: self.witnesses.is_listening() && self.witnesses.include_gateways(),
             notaries: self.witnesses.notary_reports(self.tip.unwrap_or_default().number),
+            roster: self.witnesses.notaries.encoded_roster().map(Arc::new),
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_heard_notaries,

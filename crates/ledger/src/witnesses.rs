@@ -135,6 +135,9 @@ impl Witnesses {
         if earlier_claim.is_some() {
             return;
         }
+        if let Some(roster) = &answer.roster {
+            self.notaries.hear_of_roster(roster);
+        }
         // A gateway's word can add to those that are waited for, and only the operator's can take one away.
         for (other, version) in &answer.list {
             if !is_given_up(*version) {

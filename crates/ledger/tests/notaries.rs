@@ -5,6 +5,8 @@ use std::time::Duration;
 use kestrel_ledger::testing::{MemoryDisk, Notaries, first_roster, roster};
 use kestrel_ledger::{Database, Notary, Roster, Rosters, Settlement, State};
 
+use kestrel_node::{EncodedRoster, GatewayAnswer};
+
 use crate::rig::{Economy, Place, Process, SETTINGS, in_memory};
 
 const FIRST: [u8; 4] = [0, 1, 2, 3];
@@ -28,7 +30,7 @@ fn empty_database() -> impl Database {
 /// A process with no log, that has these notaries and these rosters, and has been brought every block.
 fn start(economy: &Economy, notaries: Notaries, rosters: &[&Roster]) -> Process {
     let (fixture, mut earlier) = (&economy.fixture, Vec::from_iter(rosters.iter().copied().cloned()));
-    let rosters = Rosters { latest: earlier.pop().unwrap(), earlier };
+    let rosters = Rosters { latest: earlier.pop().unwrap(), earlier, forgotten_before: None };
     let settlement = Settlement::new(&fixture.network, fixture.ledger.clone(), rosters, SETTINGS, Duration::ZERO);
     let mut process = Process { settlement, notaries, ..Process::new(fixture) };
     economy.show(&mut process.lattice);
@@ -56,7 +58,11 @@ fn rot_second_entry(place: &Place) {
 /// Appoints these in the place of the first four, and brings all into reach. Returns both rosters.
 fn appoint(economy: &Economy, process: &mut Process, members: [u8; 4]) -> [Roster; 2] {
     let (old, new) = (first_roster(&economy.fixture), roster(&economy.fixture, 2, members));
-    process.settlement.notaries().appoint(Rosters { latest: new.clone(), earlier: vec![old.clone()] });
+    process.settlement.notaries().appoint(Rosters {
+        latest: new.clone(),
+        earlier: vec![old.clone()],
+        forgotten_before: None,
+    });
     process.notaries.reach_only(FIRST.into_iter().chain(members));
     [old, new]
 }
@@ -92,6 +98,60 @@ fn a_lost_database_and_a_roster_that_never_took_over_sign_no_number_again_whoeve
             }
             assert!(old_in_reach.len() < 4 || tip >= released, "it must go on once all answer");
         }
+    }
+}
+
+/// A ledger with an empty database and a roster that names no earlier one. Its only gateway has no checkpoint, and has kept this roster.
+fn start_beside_a_lagging_gateway(notaries: Notaries, kept: EncodedRoster) -> Process {
+    let mut other = Economy::new(1);
+    other.grow(8);
+    let mut process = start(&other, notaries, &[&roster(&other.fixture, 2, FRESH)]);
+    let answer = GatewayAnswer { roster: Some(kept), ..GatewayAnswer::default() };
+    process.settlement.hear([(other.fixture.address(3), Some(answer))]);
+    process
+}
+
+#[test]
+fn new_notaries_wait_for_a_quorum_of_the_roster_that_a_gateway_has_kept() {
+    for in_reach in 0..16_u8 {
+        let mut lost = empty_database();
+        let (_, mut before) = settled_ledger(&mut lost);
+        let kept = before.settlement.report().roster.expect("the gateways are given the roster");
+        before.notaries.lose_disk(3);
+        before.notaries.reach_only(FIRST.into_iter().filter(|notary| in_reach & (1 << notary) != 0).chain(FRESH));
+        let (mut process, mut database) =
+            (start_beside_a_lagging_gateway(before.notaries, (*kept).clone()), empty_database());
+        process.finish(&mut database);
+        let (tip, released) = (database.tip().unwrap().number, lost.tip().unwrap().number);
+        for number in 1..=tip.min(released) {
+            assert!(database.entry(number) == lost.entry(number), "{in_reach:b} signs {number} again");
+        }
+        if in_reach.count_ones() < 3 {
+            assert!(tip <= released && process.settlement.overrule().is_err());
+        }
+        process.notaries.reach_only(FIRST.into_iter().chain(FRESH));
+        process.finish(&mut database);
+        assert!(database.tip().unwrap().number > released, "it must go on once all answer");
+        assert!(database.entry(released) == lost.entry(released));
+    }
+}
+
+#[test]
+fn a_kept_roster_is_not_awaited_if_it_is_forged_or_the_agency_has_given_it_up() {
+    for is_forged in [false, true] {
+        let (economy, mut before) = settled_ledger(&mut empty_database());
+        let mut kept = (*before.settlement.report().roster.unwrap()).clone();
+        *kept.bytes.last_mut().unwrap() ^= u8::from(is_forged);
+        before.notaries.reach_only(FRESH);
+        let (mut process, mut database) = (start_beside_a_lagging_gateway(before.notaries, kept), empty_database());
+        process.finish(&mut database);
+        if !is_forged {
+            assert_eq!(process.settlement.state(), State::Listening);
+            let latest = roster(&economy.fixture, 3, FRESH);
+            process.settlement.notaries().appoint(Rosters { forgotten_before: Some(3), ..latest.into() });
+            process.finish(&mut database);
+        }
+        assert_eq!(process.settlement.state(), State::Signing);
     }
 }
 
@@ -148,7 +208,7 @@ fn signs_after_two_changes(have_heard_all: bool) -> bool {
             run(ledger, &FIRST);
         }
         let latest = roster(&economy.fixture, serial, members);
-        ledger.settlement.notaries().appoint(Rosters { latest, earlier: vec![old.clone()] });
+        ledger.settlement.notaries().appoint(Rosters { latest, earlier: vec![old.clone()], forgotten_before: None });
     }
     let [first, second] = &mut ledgers;
     run(first, &[0, 1]);

@@ -79,6 +79,8 @@ pub struct SettlementReport {
     pub gateways: GatewayList,
     /// Its notaries.
     pub notaries: Vec<NotaryReport>,
+    /// Their roster, once that is in force alone.
+    pub roster: Option<Arc<crate::EncodedRoster>>,
     /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or its notaries have yet to say that it has not.
@@ -133,6 +135,7 @@ impl From<SettlementState> for SettlementReport {
             is_listening: state == SettlementState::Listening,
             gateways: GatewayList::new(),
             notaries: Vec::new(),
+            roster: None,
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
             confirmed_questions: None,
@@ -187,6 +190,18 @@ impl<D: Disk> Device<D> {
     /// On a ledger, how often it has been asked where owners' chains end. See [`SettlementReport::confirmed_questions`].
     pub fn questions_about_heads(&self) -> u64 {
         self.full().map_or(0, |full| full.serving.head_queries.questions())
+    }
+
+    /// On a ledger, has the notaries asked whether another process has released more than this one holds.
+    /// Returns the question's number.
+    pub fn ask_whether_level(&mut self) -> Option<u64> {
+        self.settlement()?;
+        Some(self.full_mut()?.serving.head_queries.count_question())
+    }
+
+    /// Whether it holds every checkpoint that had been released when that question was asked.
+    pub fn is_level_since(&self, question: u64) -> bool {
+        self.full().is_some_and(|full| full.serving.head_queries.is_confirmed(question))
     }
 
     /// Changes its report. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence

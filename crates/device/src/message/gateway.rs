@@ -14,6 +14,19 @@ pub(crate) const MOST_GATEWAYS: usize = 4096;
 /// gateway at a start, and odd once the operator has given it up. Of two versions, the higher is the later.
 pub type GatewayList = BTreeMap<Address, u32>;
 
+/// A roster of ten notaries with the longest host names takes half of this.
+const MOST_ROSTER_BYTES: usize = 8192;
+
+/// The agency's signed roster of the ledger's notaries. A gateway keeps it for the ledger, and does not read it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedRoster {
+    /// Of two rosters, the one with the higher number is the later.
+    pub serial: u64,
+    /// The roster, with its signature.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_ROSTER_BYTES>")]
+    pub bytes: Vec<u8>,
+}
+
 /// What the ledger and a gateway say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GatewayMessage {
@@ -31,6 +44,8 @@ pub enum GatewayMessage {
         /// The gateway's copy of the list, if that was asked for.
         #[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")]
         list: Vec<(Address, u32)>,
+        /// With the list, the last roster that it was given.
+        roster: Option<EncodedRoster>,
     },
     /// From the ledger: checkpoints up to this number may cross you on a circuit. Answer for it from now on.
     Record(u64),
@@ -48,6 +63,8 @@ pub enum GatewayMessage {
     WantUnanchored,
     /// From one process, and then from the gateway to the others: these chains are not anchored.
     Unanchored(Evidence),
+    /// From the ledger: these notaries remember my checkpoints. Remind me, if I forget them.
+    Roster(EncodedRoster),
 }
 
 /// Why nothing can become final. The ledger tells its gateways, so that every console can say it.

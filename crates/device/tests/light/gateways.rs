@@ -1,6 +1,6 @@
 //! What gateways tell a ledger that listens.
 
-use kestrel_device::{GatewayAnswer, GatewayList, Message, SettlementReport, SettlementState};
+use kestrel_device::{EncodedRoster, GatewayAnswer, GatewayList, Message, SettlementReport, SettlementState};
 use kestrel_lattice::Address;
 
 use super::ledger_key::replace_ledger;
@@ -23,6 +23,24 @@ fn answer_of(mesh: &mut Mesh, node: usize) -> GatewayAnswer {
 fn tell(mesh: &mut Mesh, gateways: &GatewayList) {
     mesh[LEDGER].set_settlement(SettlementReport { gateways: gateways.clone(), ..SettlementState::Signing.into() });
     mesh.wait(2);
+}
+
+#[test]
+fn a_gateway_keeps_the_latest_roster_across_a_restart() {
+    for kinds in ["LG", "Ll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        mesh.join(LEDGER, GATEWAY);
+        let roster = |serial| EncodedRoster { serial, bytes: vec![serial as u8; 300] };
+        for serial in [1, 3, 2] {
+            let report = SettlementReport { roster: Some(roster(serial).into()), ..SettlementState::Signing.into() };
+            mesh[LEDGER].set_settlement(report);
+            mesh.wait(2);
+        }
+        let disk = mesh.disk(GATEWAY).clone();
+        mesh.start_from(GATEWAY, disk);
+        assert_eq!(answer_of(&mut mesh, GATEWAY).roster, Some(roster(3)));
+    }
 }
 
 /// The gateway is new, or the operator has given it up.

@@ -4,13 +4,16 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_lattice::Address;
-use kestrel_ledger::{DatabaseError, Sqlite};
-use kestrel_store::Folder;
+use kestrel_lattice::{Address, Lattice, Network};
+use kestrel_ledger::{Database, DatabaseError, Sqlite};
+use kestrel_store::{Folder, Log};
 
 use super::{Place, read};
 use crate::agency::books;
 use crate::spinner::measured;
+
+const REPLACED_KEY: &str = "that backup is of a ledger key that the agency has replaced, so the present key cannot run on it. \
+    Restore a later backup, or make an empty database with `kestrel create-ledger` for the notaries to fill";
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -74,7 +77,10 @@ pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> R
     }
     let mut backup = from.as_deref().map(Sqlite::in_folder).transpose()?;
     let lock = |dir: &PathBuf| Folder::create(dir).with_context(|| dir.display().to_string());
-    let _lock = place.data.as_ref().map(lock).transpose()?;
+    let mut folder = place.data.as_ref().map(lock).transpose()?;
+    if let (Some(backup), Some(dir), Some(folder)) = (&backup, &place.data, &mut folder) {
+        ensure!(!follows_later_key(dir, folder, backup.network()), REPLACED_KEY);
+    }
     let newer = if gateway.is_empty() && !no_new_gateways { None } else { Some(&gateway[..]) };
     let gateways = match (&mut backup, &place.data, &place.database) {
         (Some(backup), _, Some(url)) => kestrel_ledger::restore_postgres(url, backup, newer)?,
@@ -90,6 +96,18 @@ pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> R
     println!("Once started, the ledger signs nothing until it has heard these gateways:");
     gateways.iter().for_each(|gateway| println!("  {gateway}"));
     Ok(())
+}
+
+/// Whether a ledger's folder shows that the agency has replaced this network's ledger key. Its database may be gone or damaged.
+fn follows_later_key(dir: &Path, folder: &mut Folder, network: &Network) -> bool {
+    let is_later = |known: &Network| {
+        let handover = known.handover().and_then(|carrier| carrier.handover.as_ref());
+        known == network && handover.is_some_and(|handover| handover.replaces(network))
+    };
+    if Sqlite::in_folder(dir).is_ok_and(|database| is_later(database.network())) {
+        return true;
+    }
+    Log::inspect(folder).is_ok_and(|(first, log)| is_later(Lattice::new(first, log).network()))
 }
 
 /// Whether a data folder is the agency's or a kiosk's, even if that node is stopped.

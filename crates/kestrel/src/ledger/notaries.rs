@@ -44,9 +44,9 @@ pub struct Appoint {
     #[command(flatten)]
     agency: key::Args,
     // Gains a start when the earlier notaries are gone; there is no gain to measure. Off because a ledger that has lost
-    // its database would then sign numbers again. Give it only if they never served the present ledger key. See
-    // journal/fresh-roster.md.
-    /// Let the ledger begin with these notaries without asking the earlier ones, who never served its key
+    // its database would then sign numbers again. Give it only if they never served the present ledger key, or
+    // are gone for good. See journal/fresh-roster.md.
+    /// Let the ledger begin with these notaries without asking the earlier ones, who never served its key or are gone for good
     #[arg(long)]
     forget_earlier: bool,
 }
@@ -64,8 +64,10 @@ pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier 
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     let in_file = || file.display().to_string();
-    let mut earlier = earlier_rosters(file, &network).with_context(in_file)?;
-    earlier.extend(earlier_rosters(&copy, &network).with_context(|| copy.display().to_string())?);
+    let mut files = Vec::from_iter(read_if_any(file, &network).with_context(in_file)?);
+    files.extend(read_if_any(&copy, &network).with_context(|| copy.display().to_string())?);
+    let mut forgotten_before = files.iter().filter_map(|rosters| rosters.forgotten_before).max();
+    let mut earlier = Vec::from_iter(files.iter().flat_map(Rosters::all).cloned());
     earlier.sort_by_key(Roster::serial);
     earlier.dedup();
     // The time, so that a later roster wins even if no earlier one is at hand.
@@ -73,8 +75,9 @@ pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier 
     let serial = earlier.last().map_or(now, |last| now.max(last.serial() + 1));
     if *forget_earlier {
         earlier.clear();
+        forgotten_before = Some(serial);
     }
-    let rosters = Rosters { latest: Roster::sign(&network, &agency, serial, members)?, earlier };
+    let rosters = Rosters { latest: Roster::sign(&network, &agency, serial, members)?, earlier, forgotten_before };
     files::replace(file, 0o644, rosters.to_json().as_bytes()).with_context(in_file)?;
     if let Err(error) = files::replace(&copy, 0o644, rosters.to_json().as_bytes()) {
         eprintln!("{}: {error}. So write the next roster over {}.", copy.display(), file.display());
@@ -103,10 +106,10 @@ pub fn read(file: &Path, network: &Network) -> Result<RosterFile> {
     RosterFile::read(file, network).map_err(anyhow::Error::msg)
 }
 
-fn earlier_rosters(file: &Path, network: &Network) -> Result<Vec<Roster>> {
+fn read_if_any(file: &Path, network: &Network) -> Result<Option<Rosters>> {
     match std::fs::read(file) {
-        Ok(json) => Ok(Rosters::from_json(network, &json)?.all().cloned().collect()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Ok(json) => Ok(Some(Rosters::from_json(network, &json)?)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

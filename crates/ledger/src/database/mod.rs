@@ -7,6 +7,7 @@ mod notes;
 mod postgres;
 mod primary;
 mod sqlite;
+mod tls;
 
 pub use backup::{back_up, back_up_range, restore, restore_folder, restore_postgres};
 pub use folder::{create, open};
@@ -163,6 +164,12 @@ pub enum DatabaseError {
     /// A commit would be on one machine only.
     #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
     Unreplicated,
+    /// A power cut could take commits that it has confirmed.
+    #[error("PostgreSQL runs with fsync=off, so a power cut could lose checkpoints or corrupt it; turn fsync on")]
+    Unsynced,
+    /// What the URL or the environment says of TLS cannot be done.
+    #[error("cannot use TLS with PostgreSQL: {0}")]
+    BadTls(String),
     /// The role may not read `pg_stat_replication`, so no commit could be confirmed.
     #[error(
         "the ledger may not see how far PostgreSQL's standbys have got; as a superuser, run \

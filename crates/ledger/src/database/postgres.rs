@@ -79,11 +79,11 @@ impl Postgres {
             if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
                 return Err(DatabaseError::Format("that database".into(), format));
             }
-            let row = primary.client.query_one("SELECT agency, ledger, handover FROM network", &[]).await?;
+            primary.require_fsync().await?;
             if replication == Replication::Required && !primary.is_replicated().await? {
                 return Err(DatabaseError::Unreplicated);
             }
-            decode_network(bytes(&row, 0)?, bytes(&row, 1)?, row.try_get(2)?)
+            read_network(primary).await
         })?;
         Ok(Self { session, network, replication, safe: Tip::default() })
     }
@@ -113,6 +113,10 @@ impl Database for Postgres {
         }
         self.safe = self.session.run(ANSWER_WITHIN, async |primary| {
             let tip = tip(primary).await?;
+            // A backup of another ledger key's may have been restored since. An empty database takes this one's with its first entry.
+            if tip.number > 0 && read_network(primary).await?.ledger() != self.network.ledger() {
+                return Err(DatabaseError::OtherKey("PostgreSQL".into()));
+            }
             primary.client.batch_execute("BEGIN; UPDATE network SET agency = agency").await?;
             primary.commit(self.replication == Replication::Required).await?;
             Ok(tip)
@@ -222,6 +226,11 @@ impl Database for Postgres {
             primary.commit(self.replication == Replication::Required).await
         })
     }
+}
+
+async fn read_network(primary: &Primary) -> Result<Network, DatabaseError> {
+    let row = primary.client.query_one("SELECT agency, ledger, handover FROM network", &[]).await?;
+    decode_network(bytes(&row, 0)?, bytes(&row, 1)?, row.try_get(2)?)
 }
 
 /// Starts a transaction under the writers' lock, in which a database of an earlier format is relabelled.

@@ -10,10 +10,11 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::{Severity, SqlState};
-use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls};
+use tokio_postgres::{AsyncMessage, Client, Config, Connection};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::DatabaseError;
+use super::tls::Tls;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 /// A standby that has refused is asked again this soon, since it may be about to be promoted.
@@ -37,7 +38,10 @@ const FLUSHED_WITHIN: Duration = Duration::from_secs(3);
 const ASK_STANDBY_AGAIN: Duration = Duration::from_millis(5);
 
 /// The servers that a URL names.
-pub struct Servers(Vec<Config>);
+pub struct Servers {
+    each: Vec<Config>,
+    connector: MakeRustlsConnect,
+}
 
 /// A session on the primary. Dropping it closes the socket, even if the server never answers again.
 pub struct Primary {
@@ -49,13 +53,14 @@ pub struct Primary {
 
 impl Servers {
     pub fn parse(url: &str) -> Result<Self, DatabaseError> {
+        let (url, tls) = Tls::take_from(url, |name| std::env::var(name).ok())?;
         let all = url.parse::<Config>().ok().filter(|all| !all.get_hosts().is_empty()).ok_or(DatabaseError::BadUrl)?;
         let servers = all.get_hosts().iter().enumerate().map(|(index, host)| {
             let mut one = Config::new();
             match host {
-                Host::Tcp(name) => one.host(name),
+                Host::Tcp(name) => one.host(name).ssl_mode(tls.ssl_mode()),
                 #[cfg(unix)]
-                Host::Unix(path) => one.host_path(path),
+                Host::Unix(path) => one.host_path(path).ssl_mode(SslMode::Disable),
             };
             all.get_ports().get(index).or(all.get_ports().first()).map(|port| one.port(*port));
             all.get_hostaddrs().get(index).map(|address| one.hostaddr(*address));
@@ -65,30 +70,31 @@ impl Servers {
             password.map(|password| one.password(password));
             all.get_dbname().map(|name| one.dbname(name));
             all.get_options().map(|options| one.options(options));
-            one.ssl_mode(all.get_ssl_mode()).channel_binding(all.get_channel_binding());
+            one.channel_binding(all.get_channel_binding());
             one.application_name("kestrel").target_session_attrs(TargetSessionAttrs::ReadWrite);
             one
         });
-        Ok(Self(servers.collect()))
+        Ok(Self { each: servers.collect(), connector: tls.connector()? })
     }
 
     /// Asks all at once, so that one that is frozen delays nothing.
     pub async fn primary(&self) -> Result<Primary, DatabaseError> {
         let deadline = Instant::now() + CONNECT_WITHIN;
-        let attempt = |server: Config| async move {
+        let attempt = |server: Config, connector: MakeRustlsConnect| async move {
             loop {
-                match tokio::time::timeout_at(deadline, Primary::connect(server.clone())).await {
+                match tokio::time::timeout_at(deadline, Primary::connect(&server, connector.clone())).await {
                     Ok(Err(_)) if Instant::now() + 2 * ASK_AGAIN < deadline => tokio::time::sleep(ASK_AGAIN).await,
                     outcome => return outcome,
                 }
             }
         };
-        let mut attempts: JoinSet<_> = self.0.iter().cloned().map(attempt).collect();
+        let mut attempts: JoinSet<_> =
+            self.each.iter().map(|server| attempt(server.clone(), self.connector.clone())).collect();
         let mut refusals = Vec::new();
         while let Some(attempt) = attempts.join_next().await {
             match attempt {
                 Ok(Ok(Ok(primary))) => return Ok(primary),
-                Ok(Ok(Err(error))) => refusals.push(describe(&*error)),
+                Ok(Ok(Err(error))) => refusals.push(describe(&error)),
                 _ => refusals.push("no answer".into()),
             }
         }
@@ -97,13 +103,8 @@ impl Servers {
 }
 
 impl Primary {
-    async fn connect(server: Config) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        let primary = if server.get_ssl_mode() == SslMode::Require {
-            let (tls, _) = MakeRustlsConnect::with_native_certs().map_err(|_| "no trusted certificates were found")?;
-            Self::drive(server.connect(tls).await?)
-        } else {
-            Self::drive(server.connect(NoTls).await?)
-        };
+    async fn connect(server: &Config, connector: MakeRustlsConnect) -> Result<Self, tokio_postgres::Error> {
+        let primary = Self::drive(server.connect(connector).await?);
         primary.client.batch_execute(SETTINGS).await?;
         Ok(primary)
     }
@@ -156,8 +157,15 @@ impl Primary {
         }
     }
 
+    /// The setting can change while the server runs, so each commit asks again.
+    pub async fn require_fsync(&self) -> Result<(), DatabaseError> {
+        let row = self.client.query_typed_one("SELECT current_setting('fsync')::boolean", &[]).await?;
+        if row.try_get(0)? { Ok(()) } else { Err(DatabaseError::Unsynced) }
+    }
+
     /// Commits. If commits wait for a standby, as they must where one is `required`, it succeeds only once that has it.
     pub async fn commit(&self, required: bool) -> Result<(), DatabaseError> {
+        self.require_fsync().await?;
         let is_replicated = self.is_replicated().await?;
         if required && !is_replicated {
             return Err(DatabaseError::Unreplicated);
@@ -211,7 +219,7 @@ mod tests {
 
     #[test]
     fn each_server_keeps_its_own_address() {
-        let Servers(servers) = Servers::parse("host=one,two hostaddr=127.0.0.2,127.0.0.3").unwrap();
+        let servers = Servers::parse("host=one,two hostaddr=127.0.0.2,127.0.0.3").unwrap().each;
         let addresses = Vec::from_iter(servers.iter().map(|server| format!("{:?}", server.get_hostaddrs())));
         assert_eq!(addresses, ["[127.0.0.2]", "[127.0.0.3]"]);
     }

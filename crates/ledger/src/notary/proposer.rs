@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_lattice::{Domain, Network, SecretKey};
-use kestrel_node::NotaryReport;
+use kestrel_node::{EncodedRoster, NotaryReport};
 
 use super::configuration::{Configuration, Outgoing};
 use super::contact::{AWAY_AFTER, Contact, Heard, Need, Sent};
@@ -30,6 +30,9 @@ pub struct Proposer {
     appointed: Roster,
     /// Those that the agency appointed before it.
     earlier: Vec<Roster>,
+    forgotten_before: Option<u64>,
+    /// Those that a gateway says have served this ledger key. The operator's file may have been written after they were lost.
+    remembered: Vec<Roster>,
     progress: Option<Signed<Progress>>,
     /// Rosters that have been replaced, until a quorum has stored that. A ledger that restarts before then needs them.
     retiring: Vec<Roster>,
@@ -84,6 +87,7 @@ impl Proposer {
     /// Takes a roster that the agency has signed. A later one than is in force takes over once its new members answer.
     pub fn appoint(&mut self, rosters: Rosters) {
         (self.appointed, self.earlier) = (rosters.latest, rosters.earlier);
+        self.forgotten_before = rosters.forgotten_before;
         self.review_contacts();
     }
 
@@ -168,6 +172,8 @@ impl Proposer {
             contacts: rosters.all().flat_map(Roster::members).map(|it| (it.clone(), Contact::default())).collect(),
             appointed: rosters.latest,
             earlier: rosters.earlier,
+            forgotten_before: rosters.forgotten_before,
+            remembered: Vec::new(),
             progress: None,
             retiring: Vec::new(),
             ledger: None,
@@ -295,6 +301,21 @@ impl Proposer {
         if configuration.outgoing.is_none() { Some(configuration.roster.serial()) } else { None }
     }
 
+    /// That roster, for the gateways to keep.
+    pub(crate) fn encoded_roster(&self) -> Option<EncodedRoster> {
+        self.established_roster().and(self.configuration()).map(|configuration| configuration.roster.encode())
+    }
+
+    /// Takes the roster that a gateway has kept. No other begins to serve until a quorum of that one has answered.
+    pub(crate) fn hear_of_roster(&mut self, encoded: &EncodedRoster) {
+        if let Some(roster) = Roster::decode(&self.network, encoded)
+            && !self.remembered.contains(&roster)
+        {
+            self.remembered.push(roster);
+            self.review_contacts();
+        }
+    }
+
     /// Whether a later roster than the operator's is in force, so that the operator's changes nothing.
     pub(crate) fn has_outdated_file(&self) -> bool {
         let earliest = self.ledger.and_then(|ledger| ledger.earliest_roster);
@@ -308,7 +329,8 @@ impl Proposer {
         };
         let highest =
             |member: &&Member| self.contacts[*member].present_state(self.now).map(NotaryState::highest_number);
-        configuration.rosters().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest)).collect()
+        let in_force = configuration.rosters().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest));
+        in_force.chain(self.unheard_predecessors()).collect()
     }
 
     /// Has each notary asked afresh, if more questions have come.
@@ -442,15 +464,25 @@ impl Proposer {
     /// The rosters that are in force or retiring, or until a notary has said which, all that may be.
     fn possible_rosters(&self) -> Vec<&Roster> {
         match self.configuration() {
-            Some(configuration) => self.retiring.iter().chain(configuration.rosters()).collect(),
+            Some(configuration) => {
+                self.retiring.iter().chain(configuration.rosters()).chain(self.predecessors()).collect()
+            }
             None => self.predecessors().chain([&self.appointed]).collect(),
         }
     }
 
-    /// The earlier rosters, except those that the database knows to have been replaced.
+    /// The other rosters that may have served, except those that the database knows to have been replaced. A notary that
+    /// has served says which is in force, so until one has, these are the operator's earlier ones, and then the gateways'.
     fn predecessors(&self) -> impl Iterator<Item = &Roster> {
         let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster.max(ledger.earliest_roster));
-        self.earlier.iter().filter(move |roster| Some(roster.serial()) >= recorded)
+        let (rosters, oldest) = match self.configuration() {
+            None => (&self.earlier[..], recorded),
+            Some(configuration) if configuration.has_gateways() => {
+                (&self.remembered[..], recorded.max(self.forgotten_before))
+            }
+            Some(_) => (&[][..], None),
+        };
+        rosters.iter().filter(move |roster| Some(roster.serial()) >= oldest)
     }
 
     /// The absent members of each of those of which no quorum has answered. A key may have moved to another host.

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use kestrel_lattice::{Address, Network, SecretKey, Signature};
+use kestrel_node::EncodedRoster;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Signed, Statement};
@@ -45,6 +46,8 @@ pub struct Rosters {
     pub latest: Roster,
     /// Those that it replaces, oldest first.
     pub earlier: Vec<Roster>,
+    /// The agency has given up the rosters with lower serial numbers than this, even if a gateway remembers one.
+    pub forgotten_before: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +56,8 @@ struct FileText {
     latest: RosterText,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<RosterText>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forgotten_before: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +118,16 @@ impl Roster {
         self.witnesses().must_store
     }
 
+    /// As the gateways keep it.
+    pub(super) fn encode(&self) -> EncodedRoster {
+        EncodedRoster { serial: self.serial(), bytes: postcard::to_stdvec(self).expect("plain data always serialises") }
+    }
+
+    /// None unless the agency has signed it.
+    pub(super) fn decode(network: &Network, encoded: &EncodedRoster) -> Option<Self> {
+        postcard::from_bytes::<Self>(&encoded.bytes).ok().filter(|roster| roster.is_authentic(network))
+    }
+
     /// The earlier is the less. Two with one serial number go by their members, so that all ledgers agree.
     pub(super) fn cmp_age(&self, other: &Self) -> Ordering {
         self.0.statement.cmp(&other.0.statement)
@@ -139,8 +154,10 @@ impl Rosters {
             let roster = Roster(Signed { statement: Appointment { serial, members }, signature: Signature(signature) });
             if roster.is_authentic(network) { Ok(roster) } else { Err(RosterError::NotSigned) }
         };
-        let FileText { latest, earlier } = serde_json::from_slice(json).map_err(RosterError::Malformed)?;
-        Ok(Self { latest: read(latest)?, earlier: earlier.into_iter().map(read).collect::<Result<_, _>>()? })
+        let FileText { latest, earlier, forgotten_before } =
+            serde_json::from_slice(json).map_err(RosterError::Malformed)?;
+        let earlier = earlier.into_iter().map(read).collect::<Result<_, _>>()?;
+        Ok(Self { latest: read(latest)?, earlier, forgotten_before })
     }
 
     /// The text of their file.
@@ -150,7 +167,8 @@ impl Rosters {
             notaries: roster.members().map(Member::to_string).collect(),
             signature: roster.0.signature.0,
         };
-        let file = FileText { latest: text(&self.latest), earlier: self.earlier.iter().map(text).collect() };
+        let earlier = self.earlier.iter().map(text).collect();
+        let file = FileText { latest: text(&self.latest), earlier, forgotten_before: self.forgotten_before };
         serde_json::to_string_pretty(&file).expect("plain data always serialises") + "\n"
     }
 
@@ -162,7 +180,7 @@ impl Rosters {
 
 impl From<Roster> for Rosters {
     fn from(latest: Roster) -> Self {
-        Self { latest, earlier: Vec::new() }
+        Self { latest, earlier: Vec::new(), forgotten_before: None }
     }
 }
 

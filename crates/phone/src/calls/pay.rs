@@ -164,7 +164,9 @@ impl Phone {
 
     /// How any payment stands. None if this device holds no such payment.
     pub async fn payment(&self, id: BlockId) -> Result<Option<Payment>, Error> {
-        self.await_look_up(id).await?;
+        if self.await_look_up(id).await?.is_some() {
+            self.await_other_ledger_processes(id).await?;
+        }
         let payment = self.handle.with(move |device| match device.look_up_payment(&id) {
             Lookup::Found(judgement) if device.may_tell_verdict(&id, judgement) => {
                 describe(device, &id, judgement).map(Some).ok_or(Error::NotDurable)
@@ -174,6 +176,19 @@ impl Phone {
             _ => Err(Error::NotCaughtUp),
         });
         payment.await?
+    }
+
+    /// A ledger denies no payment that another of its processes may have made final, so it first asks the notaries.
+    async fn await_other_ledger_processes(&self, id: BlockId) -> Result<(), Error> {
+        let ask =
+            |device: &mut Device<Folder>| if device.may_answer_look_ups() { device.ask_whether_level() } else { None };
+        let Some(question) = self.handle.with(ask).await? else { return Ok(()) };
+        let is_known = move |device: &Device<Folder>| device.is_level_since(question) || device.payment(&id).is_some();
+        let news = self.handle.watch(is_known);
+        if !self.handle.with(move |device| is_known(device)).await? {
+            awake::timeout(WAIT_FOR_LOOK_UP, news).await.and_then(Result::ok).ok_or(Error::NotCaughtUp)?;
+        }
+        Ok(())
     }
 
     /// Waits a short while for a light wallet to look up a payment that its history lacks. None if the device holds it.
