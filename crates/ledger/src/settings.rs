@@ -12,9 +12,10 @@ pub struct Settings {
     /// How long after its start the ledger signs nothing, so that even a gateway that it does not know can speak.
     pub listen: Duration,
     /// How long a send may wait for its money before it is anchored all the same. With none, only the agency's word
-    /// ends the wait of an account that owes nothing and has not cheated.
+    /// ends the wait of an account that has not cheated.
     pub deadline: Option<Duration>,
-    /// The same for an account that is in arrears or has claimed twice. Long enough for money that is merely on its way to arrive.
+    /// The same for an account that has claimed twice, and for a send that keeps a double spend undecided. Long
+    /// enough for money that is merely on its way to arrive.
     pub cheat_deadline: Duration,
     /// The most accounts that it closes in any 24 hours. It bounds what a thief of the agency's key can take.
     pub daily_closings: usize,

@@ -55,7 +55,7 @@ pub struct Args {
     /// default only `kestrel settlement force` does that
     #[arg(long, value_name = "SECONDS")]
     deadline: Option<u32>,
-    /// Anchor the send of an account in arrears, or of a proven cheat, after this long
+    /// Anchor a proven cheat's waiting send, or one that keeps a double spend undecided, after this long
     #[arg(long, value_name = "SECONDS", default_value_t = Settings::DEFAULT.cheat_deadline.as_secs() as u32)]
     cheat_deadline: u32,
     /// Close at most so many accounts in any 24 hours. It bounds what a thief of the agency's key can take

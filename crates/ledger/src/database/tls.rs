@@ -97,6 +97,10 @@ impl Tls {
     }
 
     pub fn connector(&self) -> Result<MakeRustlsConnect, DatabaseError> {
+        #[allow(
+            deprecated,
+            reason = "the links use this provider too, and one with post-quantum key exchange needs more to build"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let roots = if self.ssl_mode() == SslMode::Require { self.read_roots()? } else { RootCertStore::empty() };
         let verifier = Verifier { mode: self.mode, roots, algorithms: provider.signature_verification_algorithms };
