@@ -68,12 +68,14 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Writes what her advice rests on, and says whether there was any. What a full disk has no room for is tried again in the next flush.
+    /// Writes what her advice rests on, and says whether that needs a sync. What a full disk has no room for is tried again in the next flush.
     pub(crate) fn log_for_advice(&mut self) -> bool {
         let Some(account) = &mut self.account else { return false };
         let mut has_written = false;
         for entry in account.owner.unlogged_for_advice() {
-            has_written |= account.write(self.role.network(), entry).is_ok();
+            // An arrival needs no sync of its own. One that a power cut takes is noted again, as one that came while catching up.
+            let needs_sync = !matches!(entry, LogEntry::Arrived(..));
+            has_written |= account.write(self.role.network(), entry).is_ok() && needs_sync;
         }
         account.has_signed |= has_written;
         has_written

@@ -318,19 +318,16 @@ impl<D: Disk> Device<D> {
         let NewPayments { listing, needs_sync } = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();
-        let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
+        let owner = self.owner().expect("only an owner has a history");
+        let unclaimed = owner.unclaimed_incomes(&*self.role.view(), &listing);
+        self.note_arrivals(&unclaimed);
+        let owner = &mut self.account.as_mut().expect("it has an owner").owner;
         owner.review_history(&*self.role.view(), listing, is_durable);
         if self.log_for_advice() {
             self.sync_signed();
             self.sleep.has_news = true;
         }
-        if is_complete {
-            self.note_readiness_for_requests();
-            if self.review_unpaid_sales() {
-                return false;
-            }
-        }
-        is_complete
+        is_complete && !self.review_unpaid_sales()
     }
 
     /// The owner's page. Call it straight after [`Device::review_history`] has said that no work is left.
@@ -405,7 +402,6 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
         account.owner.note_losses(losses);
-        self.requests.forget_numbers();
         self.insert_own_blocks(None);
         self.review_own_head();
         self.renumber_new_payments();
@@ -442,9 +438,10 @@ impl<D: Disk> Device<D> {
 
     fn claim(&mut self) {
         self.update_offered_day();
-        let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
+        let (hearsay, claimable) = (self.hearsay(), self.role.take_claimable());
+        self.note_arrivals(&claimable);
         let Some(account) = &mut self.account else { return };
-        account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
+        account.owner.poll(&self.cx.clock, &*self.role.view(), hearsay, claimable);
         account.owner.review_forgotten_orders(&*self.role.view());
         self.poll_earlier_finality();
         if self.is_owner_closed() {

@@ -5,7 +5,7 @@
 
 use kestrel_lattice::BlockId;
 use kestrel_store::{Disk, ReplaceError};
-use kestrel_wallet::{LogEntry, View};
+use kestrel_wallet::{LogEntry, Owner, View};
 
 use crate::Device;
 
@@ -20,7 +20,9 @@ impl<D: Disk> Device<D> {
             return;
         }
         let view = self.role.view();
-        match account.log.compact(&mut cx.disk, &cx.identity.address(), |entries| thin(&*view, entries)) {
+        account.owner.forget_dropped_arrivals(&*view);
+        let thin = |entries| thin(&account.owner, &*view, entries);
+        match account.log.compact(&mut cx.disk, &cx.identity.address(), thin) {
             Ok(()) => {}
             Err(ReplaceError::Fatal(error)) => cx.note_sync(Err(error)),
             Err(ReplaceError::Harmless(error)) => tracing::warn!("cannot compact the wallet log: {error}"),
@@ -28,8 +30,9 @@ impl<D: Disk> Device<D> {
     }
 }
 
-/// Drops what later entries say again, and the second signature of a settled block. That serves only to bundle it.
-fn thin(view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
+/// Drops what later entries say again, the arrivals that she has forgotten, and the second signature of a settled block.
+/// That serves only to bundle it.
+fn thin(owner: &Owner, view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
     let (mut kept, mut saved_later, mut has_later_state) = (Vec::new(), None::<BlockId>, false);
     let mut has_later_reach = false;
     for mut entry in entries.into_iter().rev() {
@@ -43,6 +46,7 @@ fn thin(view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
             LogEntry::Chain(_) => has_later_state = true,
             LogEntry::Nearby(_) if has_later_reach => continue,
             LogEntry::Nearby(_) => has_later_reach = true,
+            LogEntry::Arrived(send, _) if owner.arrived(send).is_none() => continue,
             _ => {}
         }
         kept.push(entry);

@@ -277,6 +277,8 @@ fn sale_across_a_restart(kinds: &str, is_by_day: bool) -> (Advice, bool) {
     let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
     let (order, day) = (mesh.order(STALL, 30), mesh[STALL].day_to_offer().unwrap());
     let name = RequestName::of_key(b"sale");
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(name);
     if is_by_day {
         mesh[payer].note_offered_day(order.to, name, day);
     }
@@ -292,12 +294,10 @@ fn sale_across_a_restart(kinds: &str, is_by_day: bool) -> (Advice, bool) {
     (advice(&mut mesh, &send), mesh[STALL].answer_request(name, &send))
 }
 
-/// An expected failure: `journal/day-clock.md` says why the stall cannot tell this from an old disk.
+/// It stays Risky, since the stall cannot tell this from an old disk: see `journal/day-clock.md`.
 #[test]
-#[should_panic(expected = "an honest payment is not accepted")]
-fn a_request_that_offered_the_day_is_answered_after_a_restart() {
-    let outcomes = KINDS.map(|kinds| sale_across_a_restart(kinds, true));
-    assert_eq!(outcomes, [(Advice::Accept, true); 4], "an honest payment is not accepted");
+fn the_owner_can_count_a_payment_dated_by_the_day_after_a_restart() {
+    assert_eq!(KINDS.map(|kinds| sale_across_a_restart(kinds, true)), [(Advice::Risky, true); 4]);
 }
 
 #[test]

@@ -410,7 +410,6 @@ fn can_count_by_hand_after_a_restart(is_old: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "she cannot count it")]
 fn a_payment_that_names_no_request_can_be_counted_after_a_restart() {
     assert!(can_count_by_hand_after_a_restart(false), "she cannot count it");
 }

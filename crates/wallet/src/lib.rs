@@ -48,7 +48,7 @@ pub use identity::{Credential, Identity};
 pub use log::{LogEntry, Loss};
 pub use message::{HeadReply, Keep, Message, Receipt};
 pub use orders::{Order, Refusal};
-pub use owner::{MOST_IN_BATCH, Owner, RunSource, SalePaid};
+pub use owner::{Arrived, MOST_IN_BATCH, Owner, RunSource, SalePaid, Served};
 pub use readiness::{ChainState, Hearsay, Readiness};
 pub use view::{Balance, Check, Liabilities, Listing, Payment, Repayment, Trace, View};
 pub use witness::{Answer, KeepRequest, Keeping, Store, Unsaved, Witnessing};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::advice::{Doubt, Nearby};
 use crate::note::Sale;
-use crate::{ChainState, Payment};
+use crate::{Arrived, ChainState, Payment, Served};
 
 /// One entry of the wallet log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,10 @@ pub enum LogEntry {
     SalesForgotten(u32),
     /// The guard names this send of a batch, and an earlier [`LogEntry::SalesForgotten`] has allowed for its loss.
     BatchLost(BlockId),
+    /// A payment to her has reached this disk, unclaimed. It goes before her receive.
+    Arrived(BlockId, Arrived),
+    /// A screen is about to show her this answer for a payment. It is synced first.
+    Served(BlockId, Served),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

@@ -5,21 +5,22 @@
 //! empty disk, so nothing is judged until the wallet is ready to sign, when it has the receives of its earlier disks. A
 //! payment may be old if another disk has claimed it, or it is dated by a day which no request of this run has offered.
 //!
-//! Arrivals are ordered by their numbers, which mean nothing after a restart. So a request also records how many payments
-//! the wallet log had claimed, and which others had come. After a restart it takes any later payment that names it,
-//! or that repays a part of it.
+//! The wallet log numbers each arrival, and a request records the next number when it is opened. So a restart does not
+//! change which payments are new to it.
 
 mod open;
+mod serving;
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, Day};
 use kestrel_store::{Disk, Error, File};
 use kestrel_wallet::View;
 use kestrel_wallet::history::{Direction, Stage};
 use kestrel_wallet::note::{Note, RequestName, SignedNote};
 
-use self::open::{Earlier, OpenRequests};
+use self::open::OpenRequests;
+pub use self::open::TillSale;
 use crate::Device;
 
 /// A request looks at so many of the payments that came before it, since a customer may have paid early.
@@ -27,8 +28,8 @@ const EARLIER_INCOMES: usize = 50;
 
 pub(crate) struct Requests<F> {
     open: OpenRequests<F>,
-    /// The number of the first payment since the owner last became ready to sign. None while she is not.
-    ready_from: Option<u32>,
+    /// Whether the owner could sign at the last flush, and all that had come until then has its arrival.
+    was_ready: bool,
 }
 
 /// A payment to the owner, as one open request sees it.
@@ -59,7 +60,8 @@ pub enum Novelty {
     New,
     /// The same, but the wallet may yet learn of a receive that another disk has signed.
     NotKnownYet,
-    /// It names the request, but came while the wallet was catching up, as a payment from before a lost disk would.
+    /// A payment from before a lost disk would look the same. It names the request, and both date from while the wallet was
+    /// catching up. Or it is dated by the day, and the device has restarted since the request was opened.
     ForOwnerToSay,
     /// It may have come before.
     MaybeOld,
@@ -67,17 +69,11 @@ pub enum Novelty {
 
 impl<F: File> Requests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
-        Ok(Self { open: OpenRequests::read(disk, owner)?, ready_from: None })
+        Ok(Self { open: OpenRequests::read(disk, owner)?, was_ready: false })
     }
 
     pub fn is_open(&self, name: RequestName) -> bool {
         self.open.get(name).is_some()
-    }
-
-    /// Call it when the owner's payments may be numbered afresh.
-    pub fn forget_numbers(&mut self) {
-        self.open.forget_numbers();
-        self.ready_from = None;
     }
 }
 
@@ -85,37 +81,43 @@ impl<F: File> Requests<F> {
 impl<D: Disk> Device<D> {
     /// Opens a request, unless that has been done in this run. Says whether it has.
     pub fn open_request(&mut self, name: RequestName) -> bool {
-        if self.requests.open.get(name).is_some_and(|opening| opening.first_number.is_some()) {
+        self.open_or_resume(name, None)
+    }
+
+    /// [`Device::open_request`] for a client that will call [`Device::serve`] before it shows an answer.
+    pub fn open_sale(&mut self, sale: TillSale) -> bool {
+        self.open_or_resume(RequestName::of_key(sale.key.as_bytes()), Some(sale))
+    }
+
+    fn open_or_resume(&mut self, name: RequestName, sale: Option<TillSale>) -> bool {
+        if self.requests.open.resume(name) {
             return true;
         }
-        // No power cut may take back a claim that the request has counted.
-        self.sync_signed();
-        let Some(account) = &self.account else { return false };
-        let (history, claims, view) = (account.owner.history(), account.owner.own_claims(), self.role.view());
-        let mut unclaimed = Vec::new();
-        for number in history.unsettled().filter(|number| history.entries()[number].direction == Direction::In) {
-            if view.listed(number).is_some_and(|payment| payment.claimed_at.is_none())
-                && claims.rank(&view.id_of(number)).is_none()
-            {
-                unclaimed.push(view.id_of(number).hash);
-            }
+        let is_catching_up = !self.may_sign();
+        if !self.requests.is_open(name)
+            && let Some(account) = &mut self.account
+        {
+            // No power cut may take back an arrival that came before the request.
+            let next_arrival = account.owner.next_arrival();
+            let open = &mut self.requests.open;
+            let written =
+                account.sync().and_then(|()| open.open(&mut self.cx.disk, name, next_arrival, is_catching_up, sale));
+            self.sleep.has_news |= written.is_err();
+            self.cx.note_sync(written);
         }
-        let earlier = Earlier { claims: claims.count(), unclaimed, is_complete: self.may_sign() };
-        let written = self.requests.open.open(&mut self.cx.disk, name, view.next_number(), earlier);
-        self.sleep.has_news |= written.is_err();
-        self.cx.note_sync(written);
         false
     }
 
     /// The payments to the owner that name a request, have answered it, or came since or just before it was opened.
     /// Oldest first. There are none unless the request is open.
     pub fn incomes_for(&self, request: RequestName) -> Vec<Income> {
-        let first = self.requests.open.get(request).and_then(|opening| opening.first_number);
-        let (Some(owner), Some(first)) = (self.owner(), first) else { return Vec::new() };
-        let (entries, view) = (owner.history().entries(), self.role.view());
-        let earlier = entries.range(..first).rev().filter(|(_, entry)| entry.direction == Direction::In);
-        let near = earlier.take(EARLIER_INCOMES).chain(entries.range(first..));
-        let mut numbers = BTreeSet::from_iter(near.map(|(number, _)| *number));
+        let (Some(owner), Some(opening)) = (self.owner(), self.requests.open.get(request)) else { return Vec::new() };
+        let view = self.role.view();
+        let later = owner.arrivals_from(opening.first_arrival).filter_map(|send| view.number_of(send));
+        let mut numbers = BTreeSet::from_iter(later);
+        let incomes = owner.history().entries().iter().rev().filter(|(_, entry)| entry.direction == Direction::In);
+        let others = incomes.map(|(number, _)| *number).filter(|number| !numbers.contains(number));
+        numbers.extend(Vec::from_iter(others.take(EARLIER_INCOMES)));
         numbers.extend(self.notes.sends_about(request).iter().filter_map(|send| view.number_of(send)));
         numbers.into_iter().filter_map(|number| self.income(&*view, request, number)).collect()
     }
@@ -135,22 +137,23 @@ impl<D: Disk> Device<D> {
         let id = view.id_of(number);
         let names = self.note(&id).and_then(|note| note.request);
         let is_for_request = names == Some(request) || repays_a_part;
-        let is_for_resumed_request = is_for_request && opening.is_resumed;
-        let rank = owner.own_claims().rank(&id);
-        let came_before = self.requests.open.came_before(opening, &id.hash, rank);
-        let is_since_opening = !came_before && (number >= opening.first_number? || is_for_resumed_request);
-        let was_claimed_before =
-            payment.claimed_at.is_some() && rank.is_none() || owner.may_have_accepted_before(view, &id);
+        let arrived = owner.arrived(&id);
+        let is_since_opening = arrived.is_some_and(|arrived| arrived.number >= opening.first_arrival);
+        let came_while_catching_up = arrived.is_some_and(|arrived| arrived.was_catching_up);
         let is_rejected = entry.state.stage() == Stage::Rejected;
         // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
         let leaves_no_trace = is_rejected && entry.state.moved == 0;
-        let came_while_catching_up = self.requests.ready_from.is_none_or(|from| number < from);
+        let may_be_accepted = owner.may_have_accepted_before(view, &id);
+        // An earlier run may have offered its day in this very request, and only the date then speaks against it.
+        let may_have_offered_day = opening.is_from_earlier_run && payment.minute.and_then(Day::of_send).is_some();
+        let is_claimed_elsewhere = payment.claimed_at.is_some() && owner.own_claims().rank(&id).is_none();
+        let was_claimed_before = is_claimed_elsewhere || may_be_accepted && !may_have_offered_day;
         let needs_name = leaves_no_trace || came_while_catching_up;
         let novelty = if !is_since_opening || was_claimed_before || needs_name && !is_for_request {
             Novelty::MaybeOld
         } else if !self.may_sign() {
             Novelty::NotKnownYet
-        } else if came_while_catching_up && (!is_for_resumed_request || opening.was_catching_up) {
+        } else if may_be_accepted || came_while_catching_up && opening.was_catching_up {
             Novelty::ForOwnerToSay
         } else {
             Novelty::New
@@ -196,19 +199,22 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news = true;
     }
 
-    /// Takes note of whether the owner may sign. Every payment must have its number.
-    pub(crate) fn note_readiness_for_requests(&mut self) {
-        if self.may_sign() {
-            self.requests.ready_from.get_or_insert(self.role.view().next_number());
-        } else {
-            self.requests.ready_from = None;
+    /// Gives an arrival to those of these sends that are new to this disk.
+    pub(crate) fn note_arrivals(&mut self, sends: &[BlockId]) {
+        if sends.is_empty() {
+            return;
+        }
+        let is_catching_up = !self.requests.was_ready || !self.may_sign();
+        if let Some(account) = &mut self.account {
+            account.owner.note_arrivals(&*self.role.view(), sends, self.calendar.minute, is_catching_up);
         }
     }
 
-    /// A full node numbers payments only when it reviews the history, so it does that as soon as her readiness changes.
+    /// A payment that moves nothing arrives only when the history is reviewed, so that is done as soon as her readiness changes.
     pub(crate) fn poll_requests(&mut self) {
-        if self.requests.open.last_serial() > 0 && self.requests.ready_from.is_some() != self.may_sign() {
-            self.review_history();
+        let is_ready = self.may_sign();
+        if self.requests.was_ready != is_ready && (self.requests.open.is_empty() || self.review_history()) {
+            self.requests.was_ready = is_ready;
         }
     }
 

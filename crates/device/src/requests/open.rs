@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kestrel_lattice::{Address, Hash};
+use kestrel_lattice::{Address, Amount, Hash};
 use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_wallet::note::RequestName;
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 const MOST_OPEN: usize = 20_480;
 const KEPT_OPEN: usize = 16_384;
 
-/// So many payments go into one [`Fact::Unclaimed`].
-const UNCLAIMED_IN_A_RECORD: usize = 256;
-
 type Record = (RequestName, Fact);
 
 /// Something that was so when a request was opened.
@@ -22,32 +19,36 @@ type Record = (RequestName, Fact);
 enum Fact {
     /// The wallet was catching up.
     CatchingUp,
-    /// These payments had come and were unclaimed, besides those that earlier requests have recorded.
+    /// Up to folder format 10, the payments that had come and were unclaimed. It is ignored.
     Unclaimed(Vec<Hash>),
-    /// The wallet log had claimed so many payments. This is written last, and without it every payment may be old.
+    /// Up to folder format 10, how many payments the wallet log had claimed.
     Claims(usize),
+    /// The number of the next arrival. This is written last, and without it every payment may be old.
+    FirstArrival(u64),
+    /// Its client records what it shows.
+    Sale(TillSale),
 }
 
-/// The payments that have come before a request.
-pub(super) struct Earlier {
-    /// How many the wallet log has claimed.
-    pub claims: usize,
-    pub unclaimed: Vec<Hash>,
-    /// False while the wallet is catching up, since more may then come back.
-    pub is_complete: bool,
+/// A request whose client records what it shows. With this, any other client can finish the sale.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TillSale {
+    /// The key that the request was opened under.
+    pub key: String,
+    /// What it asks for.
+    pub amount: Option<Amount>,
 }
 
 pub(super) struct Opening {
     /// Orders the requests by age.
-    pub serial: u64,
-    /// The number of the first payment since a client last opened it. None if the payments have been numbered afresh.
-    pub first_number: Option<u32>,
-    /// Whether it was open before that, as before a restart.
-    pub is_resumed: bool,
+    serial: u64,
+    /// See [`Fact::FirstArrival`].
+    pub first_arrival: u64,
     /// See [`Fact::CatchingUp`].
     pub was_catching_up: bool,
-    /// See [`Fact::Claims`].
-    claims: Option<usize>,
+    pub is_from_earlier_run: bool,
+    pub sale: Option<TillSale>,
+    /// Whether a client has asked about it in this run.
+    is_in_use: bool,
 }
 
 pub(super) struct OpenRequests<F> {
@@ -55,8 +56,6 @@ pub(super) struct OpenRequests<F> {
     /// Oldest first. A device that has never opened a request has no such file.
     log: Option<RecordLog<F>>,
     openings: BTreeMap<RequestName, Opening>,
-    /// The payments that a request has found unclaimed, each with the serial of the first that did.
-    unclaimed: BTreeMap<Hash, u64>,
     last_serial: u64,
 }
 
@@ -64,72 +63,65 @@ impl<F: File> OpenRequests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
         let file_name = format!("requests-{owner}.log");
         let records = RecordLog::read::<Record>(disk, &file_name)?.sound;
-        let mut requests =
-            Self { file_name, log: None, openings: BTreeMap::new(), unclaimed: BTreeMap::new(), last_serial: 0 };
-        for record in &records {
-            requests.take_in(record, None);
+        let mut requests = Self { file_name, log: None, openings: BTreeMap::new(), last_serial: 0 };
+        for record in records {
+            requests.take_in(record);
         }
         Ok(requests)
     }
 
-    fn take_in(&mut self, (name, fact): &Record, first_number: Option<u32>) {
-        let opening = self.openings.entry(*name).or_insert_with(|| {
+    fn take_in(&mut self, (name, fact): Record) {
+        let opening = self.openings.entry(name).or_insert_with(|| {
             self.last_serial += 1;
-            let is_resumed = first_number.is_none();
-            Opening { serial: self.last_serial, first_number, is_resumed, was_catching_up: false, claims: None }
+            Opening {
+                serial: self.last_serial,
+                first_arrival: u64::MAX,
+                was_catching_up: false,
+                is_from_earlier_run: true,
+                sale: None,
+                is_in_use: false,
+            }
         });
         match fact {
             Fact::CatchingUp => opening.was_catching_up = true,
-            Fact::Unclaimed(sends) => {
-                for send in sends {
-                    self.unclaimed.entry(*send).or_insert(opening.serial);
-                }
-            }
-            Fact::Claims(count) => opening.claims = Some(*count),
+            Fact::Unclaimed(_) => {}
+            // What was unclaimed at the upgrade arrives while the wallet catches up, and is then for the owner to count.
+            Fact::Claims(_) => (opening.first_arrival, opening.was_catching_up) = (0, true),
+            Fact::FirstArrival(number) => opening.first_arrival = number,
+            Fact::Sale(sale) => opening.sale = Some(sale),
         }
-    }
-
-    /// Whether this disk may have had a payment when a request was opened. `rank` is its place among the wallet log's claims.
-    pub fn came_before(&self, opening: &Opening, send: &Hash, rank: Option<usize>) -> bool {
-        let Some(claims) = opening.claims else { return true };
-        rank.is_some_and(|rank| rank < claims)
-            || self.unclaimed.get(send).is_some_and(|serial| *serial <= opening.serial)
     }
 
     pub fn get(&self, name: RequestName) -> Option<&Opening> {
         self.openings.get(&name)
     }
 
-    /// That of the latest request, or 0.
-    pub fn last_serial(&self) -> u64 {
-        self.last_serial
+    pub fn is_empty(&self) -> bool {
+        self.openings.is_empty()
     }
 
-    /// Opens a request, or resumes it. After an error the device must stop.
+    /// A client asks about a request. Says whether it is open, and one has done so before in this run.
+    pub fn resume(&mut self, name: RequestName) -> bool {
+        let Some(opening) = self.openings.get_mut(&name) else { return false };
+        std::mem::replace(&mut opening.is_in_use, true)
+    }
+
+    /// Opens a request that is not open. After an error the device must stop.
     pub fn open(
         &mut self,
         disk: &mut impl Disk<File = F>,
         name: RequestName,
-        next_number: u32,
-        earlier: Earlier,
+        first_arrival: u64,
+        was_catching_up: bool,
+        sale: Option<TillSale>,
     ) -> io::Result<()> {
-        if let Some(opening) = self.openings.get_mut(&name) {
-            opening.first_number.get_or_insert(next_number);
-            return Ok(());
-        }
-        let mut unclaimed = earlier.unclaimed;
-        unclaimed.retain(|send| !self.unclaimed.contains_key(send));
-        let records = records_of(name, !earlier.is_complete, &unclaimed, Some(earlier.claims));
-        for record in &records {
-            self.take_in(record, Some(next_number));
-        }
+        self.last_serial += 1;
+        let serial = self.last_serial;
+        let opening =
+            Opening { serial, first_arrival, was_catching_up, is_from_earlier_run: false, sale, is_in_use: true };
+        let records = opening.records(name);
+        self.openings.insert(name, opening);
         self.write(disk, &records)
-    }
-
-    pub fn forget_numbers(&mut self) {
-        for opening in self.openings.values_mut() {
-            (opening.first_number, opening.is_resumed) = (None, true);
-        }
     }
 
     /// A request that a full disk has no room for is open until the next start.
@@ -155,29 +147,19 @@ impl<F: File> OpenRequests<F> {
         for name in names.drain(..names.len() - KEPT_OPEN) {
             self.openings.remove(&name);
         }
-        let oldest = self.openings[&names[0]].serial;
-        let mut by_serial = BTreeMap::<u64, Vec<Hash>>::new();
-        for (send, serial) in &self.unclaimed {
-            by_serial.entry(oldest.max(*serial)).or_default().push(*send);
-        }
-        let mut records = Vec::new();
-        for name in names {
-            let opening = &self.openings[&name];
-            let unclaimed = by_serial.remove(&opening.serial).unwrap_or_default();
-            records.extend(records_of(name, opening.was_catching_up, &unclaimed, opening.claims));
-        }
-        records
+        names.into_iter().flat_map(|name| self.openings[&name].records(name)).collect()
     }
 }
 
-fn records_of(name: RequestName, was_catching_up: bool, unclaimed: &[Hash], claims: Option<usize>) -> Vec<Record> {
-    let mut facts =
-        Vec::from_iter(unclaimed.chunks(UNCLAIMED_IN_A_RECORD).map(|sends| Fact::Unclaimed(sends.to_vec())));
-    if was_catching_up {
-        facts.push(Fact::CatchingUp);
+impl Opening {
+    fn records(&self, name: RequestName) -> Vec<Record> {
+        let mut facts = Vec::from_iter(self.sale.clone().map(Fact::Sale));
+        if self.was_catching_up {
+            facts.push(Fact::CatchingUp);
+        }
+        facts.push(Fact::FirstArrival(self.first_arrival));
+        facts.into_iter().map(|fact| (name, fact)).collect()
     }
-    facts.extend(claims.map(Fact::Claims));
-    facts.into_iter().map(|fact| (name, fact)).collect()
 }
 
 #[cfg(test)]
@@ -190,28 +172,31 @@ mod tests {
         RequestName::of_key(&index.to_le_bytes())
     }
 
-    fn earlier(claims: usize, unclaimed: u8) -> Earlier {
-        Earlier { claims, unclaimed: (0..unclaimed).map(|byte| Hash([byte; 32])).collect(), is_complete: true }
-    }
-
     #[test]
     fn a_restart_does_not_change_which_payments_came_before_a_request() {
         let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
         let mut running = OpenRequests::read(&mut disk, &owner).unwrap();
-        let openings = [(0, 0), (3, 9), (3, 9), (7, 200)];
-        for (index, (claims, unclaimed)) in openings.into_iter().enumerate() {
-            running.open(&mut disk, name(index), 0, earlier(claims, unclaimed)).unwrap();
+        let sale = TillSale { key: "rice".into(), amount: Amount::try_from(500).ok() };
+        let openings = [(0, false, None), (9, true, None), (9, false, Some(sale)), (200, false, None)];
+        for (index, (first, is_catching_up, sale)) in openings.clone().into_iter().enumerate() {
+            running.open(&mut disk, name(index), first, is_catching_up, sale).unwrap();
         }
         for requests in [OpenRequests::read(&mut disk, &owner).unwrap(), running] {
-            for (index, (claims, unclaimed)) in openings.into_iter().enumerate() {
+            for (index, expected) in openings.iter().enumerate() {
                 let opening = requests.get(name(index)).unwrap();
-                for byte in 0..=200 {
-                    assert_eq!(requests.came_before(opening, &Hash([byte; 32]), None), byte < unclaimed);
-                    let rank = usize::from(byte);
-                    assert_eq!(requests.came_before(opening, &Hash([255; 32]), Some(rank)), rank < claims);
-                }
+                assert_eq!((opening.first_arrival, opening.was_catching_up, opening.sale.clone()), *expected);
             }
         }
+    }
+
+    #[test]
+    fn a_request_of_folder_format_10_stays_open_and_counts_nothing_by_itself_that_came_before_the_upgrade() {
+        let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
+        let old = [(name(0), Fact::Unclaimed(vec![Hash([1; 32])])), (name(0), Fact::Claims(3))];
+        OpenRequests::read(&mut disk, &owner).unwrap().write(&mut disk, &old).unwrap();
+        let requests = OpenRequests::read(&mut disk, &owner).unwrap();
+        let opening = requests.get(name(0)).unwrap();
+        assert_eq!((opening.first_arrival, opening.was_catching_up), (0, true));
     }
 
     #[test]
@@ -219,11 +204,11 @@ mod tests {
         for count in [MOST_OPEN + 1, 10 * MOST_OPEN] {
             let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
             let mut requests = OpenRequests::read(&mut disk, &owner).unwrap();
-            (0..count).for_each(|index| requests.open(&mut disk, name(index), 0, earlier(0, 1)).unwrap());
+            (0..count).for_each(|index| requests.open(&mut disk, name(index), 1, false, None).unwrap());
             let requests = OpenRequests::read(&mut disk, &owner).unwrap();
             assert!(requests.openings.len() <= MOST_OPEN && requests.get(name(0)).is_none());
             assert!((count - KEPT_OPEN..count).map(|index| requests.get(name(index)).unwrap().serial).is_sorted());
-            assert!(requests.came_before(requests.get(name(count - KEPT_OPEN)).unwrap(), &Hash([0; 32]), None));
+            assert_eq!(requests.get(name(count - KEPT_OPEN)).unwrap().first_arrival, 1);
         }
     }
 }

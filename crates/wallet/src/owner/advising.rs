@@ -24,7 +24,7 @@ impl Owner {
 
     /// The entries that her advice rests on, and that her wallet log lacks. They go before any receive.
     pub fn unlogged_for_advice(&self) -> Vec<LogEntry> {
-        self.claims.doubts.unlogged().chain(self.claims.waits.unlogged()).collect()
+        self.incomes.unlogged().chain(self.claims.doubts.unlogged()).chain(self.claims.waits.unlogged()).collect()
     }
 
     /// The new payments that she is not told to accept unless they are final, even if she has claimed them.

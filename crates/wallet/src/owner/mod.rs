@@ -4,6 +4,7 @@ mod advising;
 mod authorship;
 mod batching;
 mod chain;
+mod incomes;
 mod named;
 mod neighbours;
 mod own_claims;
@@ -23,6 +24,8 @@ use self::authorship::Authorship;
 use self::batching::Batching;
 pub use self::batching::MOST_IN_BATCH;
 pub(crate) use self::batching::day_of;
+use self::incomes::Incomes;
+pub use self::incomes::{Arrived, Served};
 pub use self::own_claims::OwnClaims;
 use self::repaying::OwnDebts;
 use self::retries::Retries;
@@ -47,6 +50,7 @@ pub struct Owner {
     comparison: Comparison,
     claims: Claims,
     own_claims: OwnClaims,
+    incomes: Incomes,
     batching: Batching,
     debts: OwnDebts,
     witnesses: Witnesses,
@@ -104,6 +108,7 @@ impl Owner {
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
             own_claims: OwnClaims::default(),
+            incomes: Incomes::default(),
             batching: Batching::default(),
             debts: OwnDebts::default(),
             witnesses: Witnesses::default(),
@@ -149,6 +154,7 @@ impl Owner {
         // The other store may bring a head that only the ledger's key vouches for.
         (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
         (self.authorship, self.recovered) = (earlier.authorship, earlier.recovered);
+        self.incomes = earlier.incomes;
         (self.claims.waits, self.claims.doubts) = (earlier.claims.waits, earlier.claims.doubts);
     }
 
@@ -214,6 +220,8 @@ impl Owner {
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
             LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
             LogEntry::BatchLost(send) => _ = self.lost_batches.insert(send),
+            LogEntry::Arrived(send, arrived) => self.incomes.record_arrival(send, arrived),
+            LogEntry::Served(send, served) => self.incomes.record_served(send, served),
             LogEntry::Batched(send) => {
                 self.batching.accepted.insert(send);
                 self.own_claims.note(&send);
