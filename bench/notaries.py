@@ -16,11 +16,12 @@ import rig
 
 
 class Notary:
-    """One `kestrel notary` process, with a new key. `member` is its name in a roster."""
+    """One `kestrel notary` process, with a new key unless it has one. `member` is its name in a roster."""
 
-    def __init__(self, binary: str | Path, network: Path, data: Path) -> None:
-        key, listen = f"{data}.key", f"{rig.HOST}:{rig.free_port()}"
-        made = subprocess.run([binary, "key", "new", "--key", key], capture_output=True, text=True, check=True)
+    def __init__(self, binary: str | Path, network: Path, data: Path, listen: str = "") -> None:
+        key, listen = f"{data}.key", listen or f"{rig.HOST}:{rig.free_port()}"
+        verb = "address" if Path(key).exists() else "new"
+        made = subprocess.run([binary, "key", verb, "--key", key], capture_output=True, text=True, check=True)
         self.data, self.member = data, f"{made.stdout.strip()}@{listen}"
         self.command = [str(binary), "notary", "--network", str(network), "--key", key, "--data", str(data)]
         self.command += ["--listen", listen]

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """What the previous release has paid is not paid again, and what it could not pay is. See fixtures/README.md."""
 
-import contextlib
 import re
 import shlex
 import shutil
@@ -9,26 +8,16 @@ import time
 from pathlib import Path
 
 from rigs.cases import case, main
+from rigs.old_release import stopped_mesh
 from rigs.waiting import need, poll
-from rigs.world import GRANT, has, running, settled
+from rigs.world import GRANT, has, settled
 
 HERE = Path(__file__).resolve().parent
 FIXTURE_TIME = 1799408487
 
 
-@contextlib.contextmanager
 def stopped_old_mesh(binary, fixture="compensated-4dd88e3a", more_links=""):
-    with running(binary, f"A-G t-G s-G u-G q-G {more_links}", off="L A G t s u q") as mesh:
-        for folder in ("all", "ledger", "node-A", "node-G", "keys"):
-            shutil.rmtree(mesh.folder / folder)
-        shutil.unpack_archive(HERE / f"fixtures/{fixture}.tar.xz", mesh.folder)
-        for node in mesh.nodes.values():
-            key = node.flags[node.flags.index("--key") + 1]
-            node.address = mesh.run("key", "address", "--key", key).stdout.strip()
-            # The fixture's certificates must not expire.
-            node.calendar_s = FIXTURE_TIME - int(time.time())
-        mesh.pass_hours(2)
-        yield mesh
+    return stopped_mesh(binary, fixture, FIXTURE_TIME, more_links)
 
 
 def start(mesh, names):

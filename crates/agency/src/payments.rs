@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::debts::is_forfeit_payout;
 use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
+use kestrel_wallet::name_key::{ENCRYPTED_PROGRAMME, NameKey};
 use kestrel_wallet::names::{PaymentName, Series};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -13,7 +14,7 @@ use crate::catalogue::Catalogue;
 use crate::grants::{Kind, Name};
 use crate::spreadsheet::{self, Spreadsheet};
 
-/// What the table needs from the agency's books. The chain has each name's hash, so a false name labels nothing.
+/// What the table needs from the agency's books.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct Labels {
     /// Three letters, such as `KES`, or nothing.
@@ -22,6 +23,10 @@ pub struct Labels {
     pub programmes: Vec<String>,
     /// The names of mints.
     pub mints: Vec<String>,
+    /// The names of programmes by the 24 bytes, in hex, that their grants' names start with. Those are encrypted, so this
+    /// is the agency's word.
+    #[serde(default)]
+    pub encrypted: BTreeMap<String, String>,
 }
 
 /// Writes that table, a checkpoint at a time.
@@ -33,9 +38,12 @@ pub struct PaymentTable {
 
 impl Labels {
     /// All the names in a catalogue.
-    pub fn new(currency: String, catalogue: &Catalogue) -> Self {
+    pub fn new(currency: String, catalogue: &Catalogue, key: &NameKey) -> Self {
         let names = |kind| catalogue.entries.iter().filter(|it| it.kind == kind).map(|it| it.name.clone()).collect();
-        Self { currency, programmes: names(Kind::Programme), mints: names(Kind::Mint) }
+        let programmes: Vec<String> = names(Kind::Programme);
+        let on_chain = |name| hex::encode(key.encrypt(Name::new(Kind::Programme, name).series()).0);
+        let encrypted = programmes.iter().map(|name| (on_chain(name), name.clone())).collect();
+        Self { currency, programmes, mints: names(Kind::Mint), encrypted }
     }
 }
 
@@ -44,7 +52,14 @@ impl PaymentTable {
     pub fn new(network: &Network, labels: &Labels) -> Self {
         let programmes = labels.programmes.iter().map(|name| Name::new(Kind::Programme, name));
         let mints = labels.mints.iter().map(|name| Name::new(Kind::Mint, name));
-        let names = programmes.chain(mints).map(|name| (name.series(), name.text().to_owned())).collect();
+        let mut names =
+            BTreeMap::from_iter(programmes.chain(mints).map(|name| (name.series(), name.text().to_owned())));
+        for (series, name) in &labels.encrypted {
+            let mut bytes = [0; _];
+            if hex::decode_to_slice(series, &mut bytes).is_ok() && bytes[0] == ENCRYPTED_PROGRAMME {
+                names.insert(Series(bytes), name.clone());
+            }
+        }
         Self { agency: network.agency_address(), currency: labels.currency.clone(), names }
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kestrel_lattice::{Address, BlockStore, Lattice, Purpose};
-use kestrel_wallet::names::{AgencyPayment, Series};
+use kestrel_wallet::name_key::NameKey;
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::PaidGrant;
 use crate::books::{Books, Error};
@@ -19,6 +20,7 @@ pub struct Statement {
     blocks: Range<u32>,
     /// Whether a named payment has been read. Earlier versions paid their grants without names.
     has_names: bool,
+    key: NameKey,
 }
 
 /// One grant in it.
@@ -31,9 +33,10 @@ pub struct StatementRow {
 
 impl Statement {
     /// Of the grants that are final now, and that the agency's clock dated within `period`.
-    pub fn start(lattice: &Lattice<impl BlockStore>, period: Range<u64>) -> Self {
+    pub fn start(record: &AgencyRecord<impl BlockStore>, period: Range<u64>) -> Self {
+        let (lattice, key) = (record.lattice, record.owner.name_key());
         let agency = lattice.account(&lattice.network().agency_address());
-        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)), has_names: false }
+        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)), has_names: false, key }
     }
 
     /// The grants among the next `most` blocks. None after the last.
@@ -42,7 +45,7 @@ impl Statement {
         let (count, mut rows) = (most.min(self.blocks.len()), Vec::new());
         for at in lattice.winners(agency).iter_from(self.blocks.start).take(count) {
             let Some(payment) = AgencyPayment::at(lattice, at) else { continue };
-            let series = payment.name.map(|name| name.series);
+            let series = payment.name.map(|name| self.key.decrypt(name.series));
             self.has_names |= series.is_some();
             let is_grant = match &series {
                 Some(series) => Kind::Programme.includes(series),

@@ -10,6 +10,7 @@ use kestrel_agency::ending::recallable;
 use kestrel_lattice::debts::{Debts, WriteOff};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, Body, Purpose};
+use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{NameIndex, NamedOrder};
 
 fn sign(town: &mut Town, NamedOrder { name, order }: NamedOrder) -> BlockId {
@@ -79,7 +80,8 @@ fn a_short_retirement_counts_only_as_far_as_it_was_funded() {
 
 #[test]
 fn a_restored_agency_that_forks_retires_each_payment_once_and_adds_to_no_earlier_batch() {
-    let (mut town, mut book, mut names) = (Town::new(&[100, 100]), CashBook::default(), NameIndex::default());
+    let (mut town, mut book) = (Town::new(&[100, 100]), CashBook::default());
+    let mut names = NameIndex::new(NameKey::of(&town.keys[0]));
     for (stall, cents) in [(1, 10), (1, 10), (2, 40)] {
         town.pay(stall, 0, cents);
     }

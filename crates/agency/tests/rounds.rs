@@ -6,6 +6,7 @@ use kestrel_agency::catalogue::{Catalogue, LookAlike};
 use kestrel_agency::grants::{Fault, GrantFile, Kind, Name, Outcome, Round};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
+use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder};
 use kestrel_wallet::succession::OrderedClosings;
 use kestrel_wallet::{LogEntry, Owner};
@@ -35,7 +36,7 @@ impl Agency {
         let town = Town::new(&[0, 0, 0]);
         Self {
             owner: empty_log(&town),
-            index: NameIndex::default(),
+            index: NameIndex::new(NameKey::of(&town.keys[0])),
             first_seq: town.heads[0].seq + 1,
             ordered: Vec::new(),
             twins: BTreeMap::new(),
@@ -45,7 +46,7 @@ impl Agency {
     }
 
     fn lose_disk(&mut self) {
-        (self.owner, self.index) = (empty_log(&self.town), NameIndex::default());
+        (self.owner, self.index) = (empty_log(&self.town), NameIndex::new(self.owner.name_key()));
     }
 
     fn record(&mut self) -> AgencyRecord<'_, impl BlockStore + use<>> {
@@ -117,7 +118,8 @@ impl Agency {
     }
 
     fn sign_named(&mut self, named: &NamedOrder) {
-        self.town.heads[0] = self.sign_after(self.town.heads[0], body(named), named.order.request);
+        let body = self.index.body(&self.town.lattice, named);
+        self.town.heads[0] = self.sign_after(self.town.heads[0], body, named.order.request);
     }
 
     /// Pays a row as the versions before names did.
@@ -137,7 +139,7 @@ impl Agency {
         id
     }
 
-    /// Anchors the chain, and signs the orders on a branch that leaves it after `head`.
+    /// Anchors the chain, and signs the orders on a branch that leaves it after `head`, with their names in the clear.
     fn sign_losers(&mut self, mut head: BlockId, orders: &[NamedOrder]) {
         self.town.anchor();
         for named in orders {
@@ -485,4 +487,22 @@ fn an_old_programme_that_is_created_as_new_knows_references_that_a_spreadsheet_h
 #[should_panic(expected = "it is paid twice")]
 fn an_old_programme_that_is_created_as_new_knows_wholly_new_references() {
     assert!(due_in_an_old_programme_that_is_created_as_new("HH-7").is_empty(), "it is paid twice");
+}
+
+#[test]
+fn grants_with_their_names_in_the_clear_count_and_are_signed_again_under_those_names() {
+    let (mut agency, file) = (Agency::new(), "{1},10,a {2},20,b {3},30,c");
+    let (_, orders) = agency.check("May", file, "");
+    agency.town.sign(0, body(&orders[0]));
+    let fork = agency.town.heads[0];
+    agency.sign_named(&orders[2]);
+    agency.sign_losers(fork, &orders[1..]);
+    agency.lose_disk();
+    assert_eq!(agency.repeat_lost(), [20]);
+    assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
+
+    let lattice = &agency.town.lattice;
+    let signed = lattice.winners(agency.town.account(0)).iter_from(fork.seq).map(|at| lattice.purpose(at));
+    let in_clear = signed.map(|purpose| purpose == Some(Purpose::Name(orders[0].name.into())));
+    assert_eq!(Vec::from_iter(in_clear), [true, false, true]);
 }

@@ -247,10 +247,14 @@ impl<D: Disk> Device<D> {
 
     fn issue_named(&mut self, run: &mut Run, named: &NamedOrder) -> Result<(), Refusal> {
         let Order { request, to, amount, .. } = named.order;
-        match self.agency_record()?.find(&named.name, &to) {
+        let record = self.agency_record()?;
+        match record.find(&named.name, &to) {
             Some(paid) if paid.amount == amount => Ok(()),
             Some(_) => Err(Refusal::KeyReused),
-            None => self.issue(run, named.body(self.network()), Some(request)),
+            None => {
+                let body = record.index.body(record.lattice, named);
+                self.issue(run, body, Some(request))
+            }
         }
     }
 

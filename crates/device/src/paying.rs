@@ -365,8 +365,8 @@ impl<D: Disk> Device<D> {
         let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
         let synced_head = self.role.view().last_block();
         self.account = Some(Account {
+            names: NameIndex::new(owner.name_key()),
             owner,
-            names: NameIndex::default(),
             head_queries,
             earlier_finality: EarlierFinality::default(),
             reported,

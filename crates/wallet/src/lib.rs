@@ -31,6 +31,7 @@ mod identity;
 pub mod keystore;
 mod log;
 mod message;
+pub mod name_key;
 pub mod names;
 pub mod note;
 pub mod order_tag;

@@ -3,12 +3,16 @@
 //! Each grant and mint carries a [`PaymentName`], and is signed only if the winning chain lacks that name for that payee.
 //! Peers give the chain back after a lost disk, so nothing else is needed to pay everything once. If the agency forks,
 //! as it may after a restore, it signs the payments of the losing branch again under the same rule.
+//! The index has every name in the clear: see [`crate::name_key`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Purpose, Ref, Verdict};
+use kestrel_lattice::{
+    Acct, Address, Amount, BlockId, BlockStore, Body, Hash, Lattice, LocalBody, Purpose, Ref, Verdict,
+};
 
+use crate::name_key::{NameKey, PROGRAMME};
 use crate::succession::{OrderedClosings, Succession};
 use crate::{Order, Owner};
 
@@ -66,8 +70,8 @@ pub struct SeriesTotal {
 }
 
 /// An index of the agency's chain. It is built when it is first needed, and again if the winning branch changes.
-#[derive(Default)]
 pub struct NameIndex {
+    key: NameKey,
     /// The last winner that has been read.
     head: Option<BlockId>,
     series: BTreeMap<Series, SeriesIndex>,
@@ -79,6 +83,8 @@ pub struct NameIndex {
     lost: VecDeque<(Ref, u32)>,
     /// What those and the ones already signed again were to pay, by series and payee, and then by ordinal.
     lost_amounts: BTreeMap<(Series, Acct), BTreeMap<u32, Amount>>,
+    /// The series and payee of each lost grant that an earlier version signed in the clear.
+    lost_in_clear: BTreeSet<(Series, Acct)>,
     /// By account, the others that the agency's register takes for the same household.
     twins: BTreeMap<Address, Vec<Address>>,
 }
@@ -108,7 +114,12 @@ pub struct AgencyPayment {
 }
 
 impl AgencyPayment {
-    /// The payment that a block makes, if it makes one.
+    /// The same with a grant's name in the clear.
+    pub fn decrypted(self, key: &NameKey) -> Self {
+        Self { name: self.name.map(|name| PaymentName { series: key.decrypt(name.series), ..name }), ..self }
+    }
+
+    /// The payment that a block makes, if it makes one. Its name is as the chain has it.
     pub fn at(lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Self> {
         let fields = lattice.fields(at);
         let (to, amount, minute) = match fields.body {
@@ -125,14 +136,41 @@ impl AgencyPayment {
 }
 
 impl NameIndex {
+    /// An empty one, for the agency that has this key.
+    pub fn new(key: NameKey) -> Self {
+        let (head, series, unnamed, losers, lost, lost_amounts, lost_in_clear, twins) = Default::default();
+        Self { key, head, series, unnamed, losers, lost, lost_amounts, lost_in_clear, twins }
+    }
+
+    /// An order's send, or its mint, which is remembered and saved as a payment from the agency to itself would be.
+    pub fn body(&self, lattice: &Lattice<impl BlockStore>, named: &NamedOrder) -> Body {
+        let Order { to, amount, minute, .. } = named.order;
+        let is_mint = to == lattice.network().agency_address();
+        let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute) };
+        body.with_purpose(Purpose::Name(self.name_on_chain(lattice, named)))
+    }
+
+    /// A grant that stands for a lost one keeps that one's name, by which its payee's wallet sees that the loss is made good.
+    fn name_on_chain(&self, lattice: &Lattice<impl BlockStore>, named: &NamedOrder) -> Hash {
+        let (name, payee) = (named.name, lattice.account(&named.order.to));
+        if payee.is_some_and(|payee| self.lost_in_clear.contains(&(name.series, payee))) {
+            return name.into();
+        }
+        PaymentName { series: self.key.encrypt(name.series), ..name }.into()
+    }
+
+    fn payment(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<AgencyPayment> {
+        Some(AgencyPayment::at(lattice, at)?.decrypted(&self.key))
+    }
+
     /// Reads what is new in the agency's chain.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, agency: Acct) {
         if self.head.is_some_and(|head| !lattice.find(&head).is_some_and(|at| lattice.is_winner(at))) {
-            *self = Self { twins: std::mem::take(&mut self.twins), ..Self::default() };
+            *self = Self { twins: std::mem::take(&mut self.twins), ..Self::new(self.key.clone()) };
         }
         let winners = lattice.winners(agency);
         for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)) {
-            if let Some(payment) = AgencyPayment::at(lattice, at) {
+            if let Some(payment) = self.payment(lattice, at) {
                 self.add(payment);
             }
         }
@@ -140,6 +178,12 @@ impl NameIndex {
         if self.losers != lattice.losers_of(agency) {
             self.losers = lattice.losers_of(agency);
             let mut lost = self.find_lost(lattice, agency);
+            self.lost_in_clear.clear();
+            for (payment, _) in &mut lost {
+                let in_clear = payment.name.filter(|name| name.series.0[0] == PROGRAMME);
+                self.lost_in_clear.extend(in_clear.map(|name| (name.series, payment.to)));
+                *payment = payment.decrypted(&self.key);
+            }
             self.lost = lost.iter().map(|(payment, fork_seq)| (payment.at, *fork_seq)).collect();
             // Of two losers with one name, the one from the fuller file counts.
             lost.sort_by_key(|(payment, _)| Reverse(payment.name.map(|name| name.approved)));
@@ -164,7 +208,7 @@ impl NameIndex {
     /// The order that signs the next lost payment again.
     pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>, closings: &OrderedClosings) -> Option<NamedOrder> {
         while let Some(&(at, fork_seq)) = self.lost.front() {
-            if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = AgencyPayment::at(lattice, at)
+            if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = self.payment(lattice, at)
                 && self.find(to, &name).is_none()
                 && !self.has_paid_succession(lattice, closings, (name.series, to), fork_seq)
             {
@@ -219,7 +263,7 @@ impl NameIndex {
         for (ordinal, amount) in lost {
             *missing.entry(*amount).or_default() += 1;
             let winner = self.series.get(&series).and_then(|index| index.payments.get(&(to, *ordinal)));
-            if let Some(winner) = winner.and_then(|at| AgencyPayment::at(lattice, *at)) {
+            if let Some(winner) = winner.and_then(|at| self.payment(lattice, *at)) {
                 *missing.entry(winner.amount).or_default() -= 1;
             }
         }
@@ -295,7 +339,7 @@ pub struct AgencyRecord<'a, S> {
 impl<S: BlockStore> AgencyRecord<'_, S> {
     /// The winning payment with this name and payee.
     pub fn find(&self, name: &PaymentName, to: &Address) -> Option<AgencyPayment> {
-        AgencyPayment::at(self.lattice, self.index.find(self.lattice.account(to)?, name)?)
+        self.index.payment(self.lattice, self.index.find(self.lattice.account(to)?, name)?)
     }
 
     /// The winning payments of a series to one payee, by ordinal.
@@ -304,7 +348,7 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
             return BTreeMap::new();
         };
         let payments = series.payments.range((to, 0)..=(to, u32::MAX));
-        payments.filter_map(|((_, ordinal), at)| Some((*ordinal, AgencyPayment::at(self.lattice, *at)?))).collect()
+        payments.filter_map(|((_, ordinal), at)| Some((*ordinal, self.index.payment(self.lattice, *at)?))).collect()
     }
 
     /// The payees of a series' winning payments.
@@ -321,7 +365,7 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
     /// The payments to a payee from before the agency first named one.
     pub fn unnamed_payments(&self, to: &Address) -> impl Iterator<Item = AgencyPayment> {
         let blocks = self.lattice.account(to).into_iter().flat_map(|to| self.index.unnamed_to(to));
-        blocks.filter_map(|at| AgencyPayment::at(self.lattice, at))
+        blocks.filter_map(|at| self.index.payment(self.lattice, at))
     }
 
     /// How many such payments there are to all payees.
@@ -331,7 +375,7 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
 
     /// The payment that the wallet log has for an idempotency key. It may have lost.
     pub fn signed_for(&self, request: &Hash) -> Option<AgencyPayment> {
-        AgencyPayment::at(self.lattice, self.lattice.find(&self.owner.signed_for(request)?)?)
+        self.index.payment(self.lattice, self.lattice.find(&self.owner.signed_for(request)?)?)
     }
 
     /// Whether the wallet log says which request a named payment was first signed for.

@@ -1,9 +1,10 @@
 //! What the name of a programme or a mint becomes: a series on the chain, and idempotency keys in the wallet log.
 //!
-//! The chain says which programme paid which account. Only the wallet log says for which row, so a reference, which may
+//! The chain tells the agency which programme paid which account. Only the wallet log says for which row, so a reference, which may
 //! be a person's identity number, never leaves the agency, and all the grants of a round carry the same 32 bytes.
 
 use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_wallet::name_key::{ENCRYPTED_PROGRAMME, PROGRAMME};
 use kestrel_wallet::names::Series;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -18,11 +19,11 @@ const LOOK_ALIKE_BYTES: usize = 9;
 /// Shorter words that differ by a letter are usually meant to, as "Mar" and "May" are.
 const SHORTEST_MISTYPED_WORD: usize = 4;
 
-/// What a name is the name of. The number is the first byte of the name on the chain.
+/// What a name is the name of. The number is the first byte of its series.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     /// A round of grants, which pays each account once.
-    Programme = 1,
+    Programme = PROGRAMME as isize,
     /// New money.
     Mint = 2,
 }
@@ -30,7 +31,7 @@ pub enum Kind {
 impl Kind {
     /// Whether a series on the chain is of this kind.
     pub fn includes(self, series: &Series) -> bool {
-        series.0[0] == self as u8
+        series.0[0] == self as u8 || self == Self::Programme && series.0[0] == ENCRYPTED_PROGRAMME
     }
 }
 

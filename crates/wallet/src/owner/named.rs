@@ -1,24 +1,17 @@
 //! The agency's grants, mints and compensation. See [`crate::names`].
 
-use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Network, Purpose, Signed};
+use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Signed};
 
 use super::Owner;
-use crate::names::NamedOrder;
-use crate::{LogEntry, Order, Refusal, View};
-
-impl NamedOrder {
-    /// Its send, or its mint, which is remembered and saved as a payment from the agency to itself would be.
-    pub fn body(&self, network: &Network) -> Body {
-        let Order { to, amount, minute, .. } = self.order;
-        let purpose = Some(Box::new(Purpose::Name(self.name.into())));
-        if to == network.agency_address() {
-            return Body::Mint { amount, purpose };
-        }
-        Body::Send { to, amount, minute, purpose, tag: None, due: None }
-    }
-}
+use crate::name_key::NameKey;
+use crate::{LogEntry, Refusal, View};
 
 impl Owner {
+    /// The secret for the names of grants, if she is the agency.
+    pub fn name_key(&self) -> NameKey {
+        NameKey::of(&self.key)
+    }
+
     /// The last block that the wallet log has for an idempotency key.
     pub fn signed_for(&self, request: &Hash) -> Option<BlockId> {
         self.orders.recorded().get(request).map(|(id, ..)| *id)

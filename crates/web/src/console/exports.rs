@@ -120,7 +120,10 @@ impl Console {
         if self.role != Role::Agency || self.office.is_damaged().await? {
             return Ok(Labels::default());
         }
-        self.office.books(|books, _| Ok(Labels::new(books.currency()?, &books.catalogue()?))).await
+        let Some(key) = self.handle.with(|device| device.owner().map(|owner| owner.name_key())).await? else {
+            return Ok(Labels::default());
+        };
+        self.office.books(move |books, _| Ok(Labels::new(books.currency()?, &books.catalogue()?, &key))).await
     }
 
     pub(super) async fn start_range(&self, request: RangeRequest) -> Result<RangeEvidence, Problem> {

@@ -99,7 +99,7 @@ pub(super) async fn statement(
     }
     let start = console.handle.with(|device| {
         may_export(device)?;
-        Ok::<_, Problem>(Statement::start(device.agency_record()?.lattice, period))
+        Ok::<_, Problem>(Statement::start(&device.agency_record()?, period))
     });
     let rows =
         parts(console.handle.clone(), start.await??, |statement, device| statement.step(device.lattice(), SLICE));
