@@ -11,6 +11,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [the-ledger-never-guesses](the-ledger-never-guesses.md) | Arrears give no cheat's hour, gateways keep the roster, and a second process asks before it denies. |
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
+| | [optional-fields](optional-fields.md) | A send can have an order tag and a due date, and pays for them only if it does. |
+| | [secret-names](secret-names.md) | A programme's name is encrypted in its grants, and old grants still count. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
 | | [durable-doubts](durable-doubts.md) | No restart, lost link or claim improves the advice. |
