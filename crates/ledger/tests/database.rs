@@ -171,7 +171,7 @@ fn a_mirror_that_has_given_up_a_gateway_does_not_end_a_restores_wait_for_it() {
 #[test]
 fn a_database_in_another_format_is_refused_and_left_as_it_was() {
     let network = Fixture::new(1).network;
-    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 6)] {
+    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 7)] {
         let root = tempfile::tempdir().unwrap();
         let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
         create(&mirror, &network).unwrap();
@@ -217,7 +217,7 @@ fn a_database_of_format_3_is_read_as_it_is_and_relabelled_by_its_first_write() {
         economy.show(&mut process.lattice);
         process.finish(&mut *place.connect());
         audit(&mut *place.connect(), &process.lattice);
-        assert!(has_format(5));
+        assert!(has_format(6));
     }
 }
 

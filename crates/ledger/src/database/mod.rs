@@ -23,7 +23,7 @@ pub(crate) use sqlite::sync_write_ahead_log;
 use crate::Entry;
 
 /// The version of the schemas and of the entries' encoding. The first had no number, and followed another rule.
-pub(crate) const FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 6;
 /// Later formats only add kinds of blocks, notes and entries. So this one is read as it is, and is relabelled at its first write.
 const OLDEST_FORMAT: u32 = 3;
 
