@@ -7,7 +7,7 @@ A to E are honest, W to Z are cheats, and G is the agency. The ledger is in the 
 import sys
 from collections import Counter
 
-from debts import AGENCY, Discharge, Note
+from debts import AGENCY, UPHELD, WAIVED, Discharge, Note
 from fuzz import Phone, World
 from standing import conflicts, is_risky, standing
 
@@ -373,6 +373,69 @@ def repaid_in_parts_and_then_retried(w):
     w.wipe("A"), w.buy("A", TOWN, "B", 3), w.settle(), w.carry([send.id], TOWN), w.tend(w.phone("A"))
     w.grant("A", 100), w.pay(w.phone("A"), 0), w.finish()
     assert w.has("C") == [10]
+
+
+# What a payee, or the agency, says of a loser
+
+
+def retried(w):
+    """A pays C twice in the hamlet, loses her disk, retries the first order in town, and stays away."""
+    first, second = w.buy("A", HAMLET, "C", 10), w.buy("A", HAMLET, "C", 10)
+    w.wipe("A")
+    retry = w.pay(w.phone("A"), 0)
+    w.settle(), w.meet()
+    return first, second, retry
+
+
+@case(A=50)
+def a_payee_discharges_a_retried_loser_and_one_retry_serves_once(w):
+    first, second, retry = retried(w)
+    w.say("owner", TOWN, "C", first, retry.seq), w.say("owner", TOWN, "C", second, retry.seq)
+    assert w.ledger.arrears("A") == 20
+    w.meet()
+    assert w.ledger.arrears("A") == 10
+    w.finish()
+    assert w.has("A", "C") == [30, 20]
+
+
+@case(A=50)
+def a_payees_discharge_gives_way_to_the_payers_count(w):
+    first = w.buy("A", HAMLET, "C", 10)
+    w.wipe("A")
+    retry, other, _ = w.pay(w.phone("A"), 0), w.buy("A", TOWN, "C", 10), w.settle()
+    second = w.forge(VILLAGE, "A", "send", "C", 10)
+    w.meet(), w.forge_discharge(second, other), w.say("owner", TOWN, "C", first, retry.seq), w.meet()
+    assert w.ledger.arrears("A") == 10
+
+
+@case(A=50)
+def only_its_payee_waives_a_loser_and_then_it_is_not_repaid(w):
+    loser = w.buy("A", HAMLET, "C", 10)
+    w.wipe("A"), w.buy("A", TOWN, "B", 3), w.settle(), w.meet()
+    w.say("cheat", TOWN, "A", loser, WAIVED), w.say("cheat", TOWN, "X", loser, WAIVED), w.meet()
+    assert w.ledger.arrears("A") == 10
+    w.say("owner", TOWN, "C", loser, WAIVED), w.meet(), w.finish()
+    assert w.has("A", "C") == [47, 0] and not w.ledger.is_flagged("A")
+
+
+@case(X=8)
+def a_mule_who_waives_his_loss_owes_what_he_spent_of_it(w):
+    loser = w.defraud("Y", 8)
+    w.shield(HAMLET, "Y"), w.collect(HAMLET, "Y"), w.say("cheat", HAMLET, "Y", loser, WAIVED)
+    w.forge(HAMLET, "Y", "send", "A", 9), w.finish()
+    assert w.ledger.is_flagged("Y") and not w.ledger.is_flagged("X")
+
+
+@case(X=20)
+def the_agency_overrules_a_false_discharge_and_nobody_else_can(w):
+    w.collect(TOWN, "X"), w.meet()
+    loser, winner = w.forge(HAMLET, "X", "send", "A", 8), w.forge(TOWN, "X", "send", "A", 8)
+    w.settle(), w.meet(), w.forge_discharge(loser, winner), w.say("owner", TOWN, "A", loser, UPHELD), w.meet()
+    assert w.ledger.arrears("X") == 0
+    w.uphold(), w.meet(), w.forge_discharge(loser, winner), w.meet()
+    assert w.ledger.arrears("X") == 8
+    w.close("X"), w.finish()
+    assert w.has("A") == [16]
 
 
 # Failures seen on real processes

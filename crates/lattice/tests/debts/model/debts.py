@@ -1,7 +1,7 @@
 """Debts, arrears and closed accounts: pure functions of the blocks held, on top of the unchanged rule.
 
-A repayment is a send with a `Note`, and a discharge a send with a `Discharge`. Their hashes cover those. A `close`
-names the heir in `to`. The rule reads none of them.
+A repayment is a send with a `Note`, and a discharge a send with a `Discharge`. So is a payee's waiver, and the agency's
+ruling that a loser is still owed. Their hashes cover those. A `close` names the heir in `to`. The rule reads none.
 """
 
 import os
@@ -14,6 +14,7 @@ AGENCY = "G"
 BREAK = os.environ.get("BREAK")  # plants one mistake; fuzz.py lists them
 Note = namedtuple("Note", "send face")  # the send that is made good, and the amount of the original order
 Discharge = namedtuple("Discharge", "loser retry")  # a lost send, and the sequence number of the winner for its order
+WAIVED, UPHELD = "waived", "upheld"  # what a waiver and a ruling have in place of a retry
 PaidOrder = namedtuple("PaidOrder", "send price paid_from losers")  # see View.paid_orders
 
 
@@ -95,11 +96,24 @@ class View:
     def fork(self, loser):
         return min(b.seq for b in self.branch(loser).values() if self.results[b.id].verdict == "lost")
 
-    def paid_orders(self, account):
+    def said_of(self, loser, signer):
+        """The retries, waivers and rulings in the anchored blocks of another account that name a loser."""
+        blocks = self.blocks.values() if BREAK == "anybody-waives" else self.chain.get(signer, ())
+        said = [self.discharges[b.id] for b in blocks if b.anchored and b.id in self.discharges]
+        return [it.retry for it in said if it.loser == loser.id]
+
+    def is_waived(self, loser):
+        return WAIVED in self.said_of(loser, loser.to)
+
+    def is_upheld(self, loser):
+        return UPHELD in self.said_of(loser, AGENCY) and BREAK != "no-rulings"
+
+    def paid_orders(self, account, own=False):
         """The orders that her winners pay: each ordinary winner, and each loser that they repay. `paid_from` is the
-        sequence number of the first such winner, and `losers` are the lost sends that were for that order."""
-        if account in self.orders:
-            return self.orders[account]
+        sequence number of the first such winner, and `losers` are the lost sends that were for that order.
+        With `own`, it leaves out what her payees have said, as her wallet does."""
+        if (account, own) in self.orders:
+            return self.orders[account, own]
         orders, lost = [], {b.id: b for b in self.lost_sends(account)}
         sends = [b for b in self.chain[account] if b.kind == "send"] if lost else []
         for b in sends:
@@ -114,12 +128,28 @@ class View:
                 orders.append(PaidOrder(named, price, b.seq, []))
         for b in sends:
             loser, retry = self.discharges.get(b.id, (None, None))
-            if loser in lost and retry < b.seq and all(lost[loser] not in order.losers for order in orders):
+            if loser not in lost or retry in (WAIVED, UPHELD) or self.is_upheld(lost[loser]):
+                continue
+            if retry < b.seq and all(lost[loser] not in order.losers for order in orders):
                 for order in orders:
                     if order.paid_from == retry and self.may_be_for(lost[loser], order):
                         order.losers.append(lost[loser])
-        self.orders[account] = orders
+        if not own:
+            self.add_payees_words(orders, [b for b in lost.values() if not self.is_upheld(b)])
+        self.orders[account, own] = orders
         return orders
+
+    def add_payees_words(self, orders, losers):
+        """A payee may say which winner was a loser's retry. A loser that she waives is taken for any such winner's.
+        The payer's own discharges go by number, so after one of those no winner at its price is known to be free."""
+        counted = [order for order in orders if any(b.id != order.send for b in order.losers)]
+        words = [(b, retry) for b in losers for retry in self.said_of(b, b.to) if retry != UPHELD]
+        for loser, retry in sorted(words, key=lambda word: word[1] == WAIVED):
+            rivals = [it for it in orders if it.price == self.price(loser) and it.paid_from >= self.fork(loser)]
+            is_counted = any(it in counted for it in rivals) and BREAK != "payee-recounts"
+            free = [it for it in rivals if not it.losers and retry in (WAIVED, it.paid_from)]
+            if free and not is_counted and all(loser not in order.losers for order in orders):
+                free[0].losers.append(loser)
 
     def may_be_for(self, loser, order):
         """A wallet refuses to repeat an order that its own branch has paid, so no branch has one order twice."""
@@ -129,31 +159,32 @@ class View:
             loser.id in self.branch(other) or other.id in self.branch(loser) for other in order.losers
         )
 
-    def discharged_by(self, loser):
+    def discharged_by(self, loser, own=False):
         """The id of the send that bears the order of a loser which a discharge names. A name needs none."""
         if loser.id in self.names or loser.id in self.forfeits:
             again = (b for b in self.chain[AGENCY][self.fork(loser) :] if self.price(b) == self.price(loser))
             return next((b.id for b in again), None)
-        for order in self.paid_orders(loser.account):
+        for order in self.paid_orders(loser.account, own):
             if loser in order.losers and order.send != loser.id:
                 return order.send
             if BREAK == "by-price" and not order.losers and self.may_be_for(loser, order):
                 return order.send
         return None
 
-    def lost_debts(self, account):
-        """(send, cents) for each lost send that no winner has discharged, less the repayments that name it."""
-        owed = [(b, b.amount - self.repaid(b)) for b in self.lost_sends(account) if not self.discharged_by(b)]
+    def lost_debts(self, account, own=False):
+        """(send, cents) for each lost send that is neither discharged nor waived, less the repayments that name it."""
+        sends = [b for b in self.lost_sends(account) if not self.discharged_by(b, own) and not self.is_waived(b)]
+        owed = [(b, b.amount - self.repaid(b)) for b in sends]
         return [(b, cents) for b, cents in owed if cents > 0]
 
     def surely_lost(self, account):
         """The lost debts that are left if all that may be retries are. Nobody can say so for a closed account."""
         orders, sure = [order._replace(losers=[*order.losers]) for order in self.paid_orders(account)], []
         for b in self.lost_sends(account):
-            if self.repaid(b) and all(b not in order.losers for order in orders):
+            if (self.repaid(b) or self.is_upheld(b)) and all(b not in order.losers for order in orders):
                 orders.append(PaidOrder(b.id, self.price(b), float("inf"), [b]))
         for b, cents in self.lost_debts(account):
-            if not self.repaid(b):
+            if not self.repaid(b) and not self.is_upheld(b):
                 if order := next((order for order in orders if self.may_be_for(b, order)), None):
                     order.losers.append(b)
                     continue
@@ -271,6 +302,8 @@ class View:
                         filled[failed] = max(0, filled[failed] - moved)
                 if gap := self.shortfall(source) + self.forfeited(source):
                     owed = min(gap, self.outstanding(source))
+                    if BREAK == "waived-gaps" and self.is_waived(source):
+                        continue
                     still_open += owed
                     filled[source] = 0 if BREAK == "netting" else gap - owed
             elif block.source and block.source not in self.blocks and BREAK != "unheld-gaps":

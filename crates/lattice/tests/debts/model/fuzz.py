@@ -26,6 +26,10 @@ BREAK plants one mistake, which must fail here or in cases.py:
     no-spares         late tags repay a loser though her answer has repaid another in its place
     by-price          a winner at a loser's price settles it, with no discharge
     one-for-all       one winner can discharge several losers of one branch
+    anybody-waives    a waiver, or a ruling, counts whoever has signed it
+    waived-gaps       a waived loser leaves no gap
+    payee-recounts    a payee's discharge counts though the payer has discharged another loser at that price
+    no-rulings        a discharge counts though the agency has ruled that the loser is still owed
     repay-repayments  a lost repayment is a debt
     early, lien       a shortfall is topped up while a flip, or the lien, can change it
     race              the agency pays a payee the forfeit that an unseen top-up may have paid
@@ -40,7 +44,7 @@ import sys
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from debts import AGENCY, BREAK, Discharge, Note, View, up_to
+from debts import AGENCY, BREAK, UPHELD, WAIVED, Discharge, Note, View, up_to
 from standing import conflicts, is_risky, standing
 
 import rule
@@ -65,6 +69,7 @@ class World:
         self.tags_kept = self.rng.choice((0, 0.7, 1, 1))  # the share of order tags that a witness can give back
         self.waits_for_tags = self.tags_kept == 1 and seed % 2 == 0  # she answers no question
         self.asked = set()  # the payer, payee and amount of each question that has been answered
+        self.forgiven = set()  # the orders of the losers that honest payees have waived
         self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
         self.forces = self.hostile and self.rng.random() < 0.3
         self.addresses = {who: [who] for who in "ABCDE"}
@@ -233,9 +238,9 @@ class World:
     def retry_of(self, phone, loser, ask):
         """The paid order for which to discharge a loser, False if it is unpaid, or None if she must be asked."""
         view = self.view(phone.valley)
-        alike = [order for order in view.paid_orders(phone.account) if order.price == view.price(loser)]
+        alike = [order for order in view.paid_orders(phone.account, own=True) if order.price == view.price(loser)]
         free = [order for order in alike if view.may_be_for(loser, order)]
-        if view.repaid(loser) or not free or BREAK == "every-loser":
+        if view.repaid(loser) or view.is_upheld(loser) or not free or BREAK == "every-loser":
             return False
         in_reach = 1 if phone.valley == 0 else self.rng.choice((0, 0.5, 1))
         known = {*phone.keys.values(), *(id for id in sorted(self.tagged) if self.rng.random() < in_reach)}
@@ -259,6 +264,35 @@ class World:
     def discharge(self, phone, loser, order):
         self.discharges[self.sign(phone, "send", phone.account, 1).id] = Discharge(loser.id, order.paid_from)
         self.seen["discharges"] += 1
+
+    def say(self, by, valley, signer, loser, retry):
+        head = self.view(valley).chain[signer][-1]
+        block = self.add(by, valley, signer, head, "send", signer, 1)
+        self.discharges[block.id] = Discharge(loser.id, retry)
+        return block
+
+    def end_loss(self, phone):
+        """A payee discharges a loser whose retry has a seal. Or now and then she waives one."""
+        if not self.tend(phone):
+            return
+        view = self.view(phone.valley)
+        losers = [b for who in self.addresses for b, _ in view.lost_debts(who) if b.to == phone.account]
+        for loser in (b for b in losers if b.id in self.order_of and view.results[b.id].final):
+            winners = [b for b in view.chain[loser.account] if b.anchored and view.results[b.id].verdict == "applied"]
+            retries = [b.seq for b in winners if self.order_of.get(b.id) == self.order_of[loser.id]]
+            if retries or self.rng.random() < 0.1:
+                phone.disk.add(self.say("owner", phone.valley, phone.account, loser, [*retries, WAIVED][0]).id)
+                self.seen["discharges by payees" if retries else "waivers"] += 1
+                self.forgiven |= set() if retries else {self.order_of[loser.id]}
+
+    def uphold(self):
+        """An honest payee shows the agency that a cheat's discharge is false."""
+        if self.tend(self.agency):
+            view = self.view(self.agency.valley)
+            for loser in (b for who in self.cheats for b in view.lost_sends(who) if b.to in self.addresses):
+                if view.discharged_by(loser):
+                    self.say("owner", self.agency.valley, AGENCY, loser, UPHELD)
+                    self.seen["rulings"] += 1
 
     def debts(self, view, account, ask):
         """What is due beside her lost sends. Then, if she is there to ask, the late payments of her closed accounts."""
@@ -290,7 +324,7 @@ class World:
         while not (view := self.view(phone.valley)).is_stopped(account):
             if account == AGENCY:
                 return True
-            lost = [(send, cents, self.retry_of(phone, send, ask)) for send, cents in view.lost_debts(account)]
+            lost = [(b, cents, self.retry_of(phone, b, ask)) for b, cents in view.lost_debts(account, own=True)]
             if retried := [(send, order) for send, _, order in lost if order]:
                 self.discharge(phone, *retried[0])
                 continue
@@ -466,7 +500,13 @@ class World:
             self.discharges[self.add("cheat", valley, account, prev, "send", account, 1).id] = Discharge(
                 rng.choice(sends).id, rng.choice(sends).seq
             )
-        elif roll < 0.4 and sends and account in self.cheats:
+        elif roll < 0.27 and (losers := [b for who in anyone for b in view.lost_sends(who)]) and account in self.cheats:
+            loser = rng.choice([b for b in losers if b.to == account and b.account in self.cheats] or losers)
+            if loser.to != account or loser.account in self.cheats:
+                retry = rng.choice((WAIVED, UPHELD, rng.choice(view.chain[loser.account]).seq))
+                block = self.add("cheat", valley, account, prev, "send", account, 1)
+                self.discharges[block.id] = Discharge(loser.id, retry)
+        elif roll < 0.45 and sends and account in self.cheats:
             send = rng.choice(sends)
             to, cents = rng.choice((send.to, send.to, rng.choice(anyone))), rng.choice((1, send.amount))
             self.add(
@@ -555,9 +595,12 @@ class World:
         loser, heads["X"] = heads["X"], fork
         sign(0, "X", "send", "X", rng.choice((1, 1, self.view(0).balance("X") or 1)))
         trick(0, "X")
-        again = sign(0, "X", "send", loser.to, cents, note=rng.choice((None, Note(loser.id, cents))))
-        if again.id not in self.notes:
-            self.discharges[sign(0, "X", "send", "X", 1).id] = Discharge(loser.id, again.seq)
+        if loser.to in self.cheats and rng.random() < 0.3:
+            self.discharges[sign(valley, loser.to, "send", loser.to, 1).id] = Discharge(loser.id, WAIVED)
+        else:
+            again = sign(0, "X", "send", loser.to, cents, note=rng.choice((None, Note(loser.id, cents))))
+            if again.id not in self.notes:
+                self.discharges[sign(0, "X", "send", "X", 1).id] = Discharge(loser.id, again.seq)
         self.settle(), self.carry([head.id for head in heads.values()], 0), self.settle()
         for mule in path[1:-1]:
             view = self.view(0)
@@ -584,9 +627,10 @@ class World:
             "backup": 4,
             "fault": 7 if self.hostile else 3,
             "retry": 3,
+            "end_loss": 5,
         }
         if self.restores:
-            events |= {"fault": 20, "backup": 10, "retry": 15}
+            events |= {"fault": 20, "backup": 10, "retry": 15, "end_loss": 15}
         if self.hostile:
             events |= {
                 "cheat": 14,
@@ -597,6 +641,7 @@ class World:
                 "ring": 4 * bool(self.cheats),
                 "cascade": 2 * bool(self.cheats),
                 "tap": 3,
+                "uphold": 3,
                 "vanish": 0.7,
             }
             events["cheat"] = rng.choice((0, 14, 14))  # a careful ring makes no noise
@@ -618,7 +663,7 @@ class World:
                 self.cheat()
             elif event == "lose key":
                 self.lose_key(phone)
-            elif event in ("tap", "vanish"):
+            elif event in ("tap", "vanish", "end_loss"):
                 getattr(self, event)(phone)
             elif event == "close cheat" and self.cheats and "X" not in self.view(0).heir:
                 self.closings["X"] = AGENCY, 0
@@ -626,7 +671,7 @@ class World:
                 if rng.random() < 0.4:
                     self.agency = Phone(AGENCY, rng.randrange(3))
                 self.run_agency({(rng.choice("pq"), who) for who in rng.sample(list(self.addresses), 2)})
-            elif event in ("walker", "settle", "impatience", "ring", "cascade"):
+            elif event in ("walker", "settle", "impatience", "ring", "cascade", "uphold"):
                 getattr(self, event)()
             if self.hostile or self.restores:
                 self.check_never_twice(phone.valley)
@@ -677,6 +722,25 @@ class World:
         for key, (_, _, amount) in enumerate(self.orders):
             ordered[self.sale(key)] += amount
         return ordered
+
+    def unpaid(self, view):
+        """For each sale, the cents that its payee has neither had nor waived."""
+        forgiven = Counter()
+        for key in self.forgiven:
+            forgiven[self.sale(key)] += self.orders[key][2]
+        return self.ordered() - forgiven - self.paid(view)
+
+    def check_payees_words(self, view):
+        """A debt's payee can end it or contest it, and nobody else can."""
+        said = {(view.blocks[id].account, *it) for id, it in self.discharges.items() if view.blocks[id].anchored}
+        for account in [*self.addresses, *self.cheats]:
+            owed = dict(view.lost_debts(account))
+            for b in view.lost_sends(account):
+                is_named = any(signer in (account, b.to) and loser == b.id for signer, loser, _ in said)
+                if (b.to, b.id, WAIVED) in said:
+                    assert b not in owed, "a waived loser is owed"
+                elif (AGENCY, b.id, UPHELD) in said or not is_named:
+                    assert owed.get(b, 0) == max(0, b.amount - view.repaid(b)), "a debt ended with no right"
 
     def needs_finality(self, block):
         """Whether it makes good a send that is not on a rival branch: a top-up, a forfeit or an heir's repayment."""
@@ -734,7 +798,8 @@ class World:
             "a grant was not paid"
         )
         rule.check({id: b._replace(**view.results[id]._asdict()) for id, b in view.blocks.items()})
-        unpaid = self.ordered() - self.paid(view)
+        self.check_payees_words(view)
+        unpaid = self.unpaid(view)
         seen["cents ordered"] += self.ordered().total()
         seen["cents unpaid"] += unpaid.total()
         seen["orders judged by price"] += sum(self.sale(key)[-1] is None for key in range(len(self.orders)))
@@ -767,6 +832,7 @@ class World:
                     view.results[b.id].moved for b in view.chain[who] if b.id in self.notes and b.id not in self.tapped
                 )
                 seen["victims who never forked"] += 1
+                came += sum(b.amount for b in view.blocks.values() if b.to == who and view.is_waived(b))
                 wronged += taken > came + sum(view.refunded(b) for b in view.chain[who])
         seen["victims charged more than came back"] += wronged
         for old in view.heir:
@@ -790,16 +856,16 @@ class World:
         for known in self.addresses.values():
             self.sign(self.agency, "send", known[-1], 1000)
         self.finish()
-        needs_approval = bool(self.ordered() - self.paid(self.view(0)))
+        needs_approval = bool(self.unpaid(self.view(0)))
         if needs_approval:
             self.approve_look_alikes()
         self.seen = seen
         self.check_never_twice(0)
-        if (self.stolen or has_absent_forks) and self.ordered() - self.paid(self.view(0)):
+        if (self.stolen or has_absent_forks) and self.unpaid(self.view(0)):
             seen["worlds left to a person"] += 1  # for disowned sends, and an absent owner's look-alikes
             return
         seen["worlds that needed an approval"] += needs_approval
-        assert self.paid(self.view(0)) == self.ordered(), "compensation did not reach the last bearer exactly once"
+        assert not self.unpaid(self.view(0)), "compensation did not reach the last bearer"
         seen["worlds made whole"] += 1
 
     def approve_look_alikes(self):
