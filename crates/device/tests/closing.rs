@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kestrel_device::{Message, StandingMessage};
 use kestrel_lattice::debts::reimbursement_name;
-use kestrel_lattice::{Body, Purpose, Verdict};
+use kestrel_lattice::{BlockId, Body, Purpose, Verdict};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::{AccountStanding, Finding, Flag};
 use kestrel_wallet::{Check, Readiness, Refusal};
@@ -84,6 +84,44 @@ fn an_heir_is_asked_about_a_late_send_of_the_old_key_and_pays_it_once() {
         assert_eq!(mesh[HEIR].repay(&late), Err(Refusal::NothingOwed));
         assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [2 * BALANCE - 700, BALANCE + 700], "{kinds}");
     }
+}
+
+/// The old account has sent the stall 700 cents more than it had, and has then been paid 200.
+fn inherit_a_short_debt(mesh: &mut Mesh) -> BlockId {
+    let short = mesh.town.send(STOLEN, STALL, BALANCE + 700);
+    mesh.town.pay(mesh.town.heads.len() - 1, STOLEN, 200);
+    mesh.town.anchor();
+    mesh.town.close(STOLEN, HEIR);
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, HEIR, STALL]);
+    mesh.wait(60);
+    short
+}
+
+#[test]
+fn a_light_heirs_taps_pay_no_more_than_she_has_inherited() {
+    let mut mesh = Mesh::new("LGlll");
+    let short = inherit_a_short_debt(&mut mesh);
+    for is_first in [true, false] {
+        while !mesh[HEIR].review_history() {}
+        assert_eq!(mesh[HEIR].repay(&short).is_ok(), is_first);
+    }
+    mesh.wait(30);
+    assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [BALANCE, 2 * BALANCE + 200]);
+    assert_eq!(mesh[LEDGER].flag(&mesh.address(HEIR)), None);
+    assert!(mesh[HEIR].owner().unwrap().debts().any(|debt| debt.optional == 500), "she may still pay the rest");
+}
+
+#[test]
+fn a_light_heir_who_has_spent_her_inheritance_pays_what_she_can() {
+    let mut mesh = Mesh::new("LGlll");
+    let short = inherit_a_short_debt(&mut mesh);
+    let purchase = mesh.pay(HEIR, GATEWAY, BALANCE + 150);
+    mesh.within(30, |mesh| mesh.is_final(HEIR, &purchase));
+    while !mesh[HEIR].review_history() {}
+    mesh[HEIR].repay(&short).unwrap();
+    mesh.wait(30);
+    assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [0, 2 * BALANCE + 50]);
 }
 
 /// The thief keeps the news from his node, and from a relay that would otherwise drop its answers.

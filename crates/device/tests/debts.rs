@@ -285,6 +285,21 @@ fn a_retry_is_discharged_though_it_has_emptied_the_account() {
 }
 
 #[test]
+fn a_cent_to_herself_is_not_taken_for_the_retry_of_a_discharge() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let lost = pay_on_both_branches(&mut mesh, PRICE, true);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(owing(&mut mesh, PAYER, &lost).repaid, PRICE);
+        let order = mesh.order(PAYER, 1);
+        assert_eq!(mesh[PAYER].maybe_paid(&order), Ok(None), "{kinds}");
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        mesh.wait(30);
+        assert_eq!(mesh[PAYER].maybe_paid(&order), Ok(None), "{kinds}, restored");
+    }
+}
+
+#[test]
 fn with_no_tag_a_loser_is_owed_until_its_payer_says_whether_it_was_retried() {
     for (kinds, is_retry) in KINDS.into_iter().flat_map(|kinds| [(kinds, true), (kinds, false)]) {
         let mut mesh = Mesh::new(kinds);

@@ -175,8 +175,9 @@ impl Orders {
     pub fn maybe_paid(&mut self, view: &dyn View, head: BlockId, order: &Order) -> Option<BlockId> {
         self.search(view, head);
         let price = (order.to, order.amount);
-        let is_match =
-            |id: &BlockId| !self.has_key(id) && view.payment(id).is_some_and(|lost| price_of(&lost) == price);
+        let is_match = |id: &BlockId| {
+            !self.has_key(id) && view.payment(id).is_some_and(|lost| !lost.is_discharge && price_of(&lost) == price)
+        };
         self.forgotten.get(&price).copied().or_else(|| view.lost_sends().into_iter().rfind(is_match))
     }
 
@@ -193,8 +194,13 @@ impl Orders {
             }
         };
         for (id, to, amount) in view.payments_from(from) {
-            if !self.has_key(&id) {
-                self.forgotten.insert(view.payment(&id).as_ref().map_or((to, amount), price_of), id);
+            if self.has_key(&id) {
+                continue;
+            }
+            match view.payment(&id) {
+                // No client has ordered it.
+                Some(payment) if payment.is_discharge => {}
+                payment => _ = self.forgotten.insert(payment.as_ref().map_or((to, amount), price_of), id),
             }
         }
         self.searched_to = Some(head);

@@ -70,6 +70,7 @@ impl<S: BlockStore> Debts<'_, S> {
     }
 
     /// A closed account's balance at the close, and the repayments to it since, less what its heirs have paid for it.
+    /// An income counts once it is final, since only then does the ledger forward it.
     fn unspent_inheritance(&self, closed: Acct) -> u64 {
         let lattice = self.lattice;
         let (mut cents, mut failed, mut claimed) = (0i128, VecDeque::new(), BTreeSet::new());
@@ -79,7 +80,7 @@ impl<S: BlockStore> Debts<'_, S> {
                 let chain = self.repayment_chain(source);
                 failed.iter().any(|failed| self.makes_good(&chain, failed))
             };
-            if !lattice.is_past_close(at) || source.is_some_and(is_repaid) {
+            if lattice.status(at).is_final && (!lattice.is_past_close(at) || source.is_some_and(is_repaid)) {
                 cents += i128::from(lattice.change(at));
             }
             if let Some(source) = source.filter(|source| lattice.moved(at) < source.amount.cents()) {

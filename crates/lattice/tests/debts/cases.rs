@@ -54,6 +54,20 @@ fn a_repayment_that_bounces_leaves_the_send_owed() {
 }
 
 #[test]
+fn an_heir_owes_nothing_from_an_income_of_the_closed_account_until_it_is_final() {
+    const HEIR: usize = 4;
+    let mut town = Town::new(&[5, 0, 0, 9]);
+    town.pay(VICTIM, STALL, 7);
+    town.pay(CHEAT, VICTIM, 5);
+    town.anchor_only([VICTIM]);
+    town.close(VICTIM, HEIR);
+    let due = |town: &Town| Debts::new(&town.lattice).arrears(town.account(HEIR));
+    assert_eq!(due(&town), 0);
+    town.anchor();
+    assert_eq!(due(&town), 5);
+}
+
+#[test]
 fn a_write_off_covers_earlier_rejections_and_no_later_fork_at_an_earlier_place() {
     let mut town = Town::new(&[31, 0, 9]);
     let loser = town.pay(CHEAT, VICTIM, 30);

@@ -164,11 +164,10 @@ impl Owner {
         }
         let money = self.history.money();
         let available = (money.balance - money.provisional).saturating_sub(self.held_back());
+        // Once part of a lost send is repaid, the rest is due. And a light heir is in arrears until she has paid what she can.
+        let may_be_part = matches!(debt.kind, LiabilityKind::Lost | LiabilityKind::InheritedShort);
         match Amount::try_from(amount.cents().min(available)) {
-            // Once part of a lost send is repaid, the rest is due.
-            Ok(part) if part == amount || debt.kind == LiabilityKind::Lost => {
-                Ok(self.repayment(view, head, debt, part))
-            }
+            Ok(part) if part == amount || may_be_part => Ok(self.repayment(view, head, debt, part)),
             _ => Err(Refusal::TooLittleFinal { available }),
         }
     }

@@ -239,6 +239,16 @@ def compensation_passes_a_lost_key(w):
 
 
 @case(X=10)
+def an_heir_pays_nothing_from_an_income_that_is_not_final(w):
+    w.collect(TOWN, "X"), w.forge(TOWN, "A", "send", "B", 7), w.meet()
+    late = w.forge(HAMLET, "X", "send", "A", 5)
+    w.forge(TOWN, "A", "receive", source=late.id), w.settle(), w.replace_key("A"), w.carry([late.id], TOWN)
+    assert w.ledger.arrears("A1") == 0
+    w.settle()
+    assert w.ledger.arrears("A1") == 5
+
+
+@case(X=10)
 def compensation_passes_an_absentee_only_once_she_is_closed(w):
     bounce(w), w.drown("B"), w.close("X"), w.finish()
     assert w.has(*"BD") == [10, 0] and w.ledger.arrears("B") == 10

@@ -411,13 +411,14 @@ class View:
         return [block for heir in self.heirs(account) for block in self.chain[heir]]
 
     def inherited(self, account):
-        """The due short debts of the accounts that she is heir to, up to the money that came with them."""
+        """The due short debts of the accounts that she is heir to, up to the final money that came with them."""
         for old in self.heir:
             if [*self.heirs(old)][-1] == account and (debts := self.due_short(old)):
                 came, failed, is_closed = 0, [], False
                 for block, source in self.claims(old):
                     is_closed |= block.kind == "close"
-                    if (
+                    is_final = self.results[block.id].final or BREAK == "heir-pays-early"
+                    if is_final and (
                         not is_closed
                         or source
                         and (BREAK == "heir-pays-all" or any(self.makes_good(source, it) for it in failed))

@@ -18,6 +18,7 @@ BREAK plants one mistake, which must fail here or in cases.py:
     trust-top-ups     a provisional top-up is clean money
     spend-it          the wallet lets her spend what is about to be due
     heir-pays-all     an heir pays short debts from all that the closed account forwards
+    heir-pays-early   an heir pays short debts from an income of the closed account that is not final
     any-branch        one send claimed on two rival branches makes a cheat
     show-both         a light stall clears her by the branches that she shows
     by-height         a good standing clears the conflicts at or below its head, and no others

@@ -60,7 +60,9 @@ impl<'a> DebtSums<'a> {
                 LiabilityKind::Lost => 0,
             };
             let unsigned = |cents: u64| stated.signed.saturating_add(cents).min(most).saturating_sub(signed);
-            let owed = unsigned(stated.due.saturating_add(stated.optional));
+            // One tap pays all that is listed, so an heir is offered no more than she has inherited while any of that is due.
+            let is_due_from_heir = stated.kind == LiabilityKind::InheritedShort && stated.due > 0;
+            let owed = unsigned(if is_due_from_heir { stated.due } else { stated.due.saturating_add(stated.optional) });
             // Nothing here proves that an inherited debt exists, so only the owner's word pays one.
             let due = if stated.kind == LiabilityKind::Short { unsigned(stated.due) } else { 0 };
             list.push(Liability { due, optional: owed - due, signed, ..*stated });
