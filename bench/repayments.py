@@ -19,13 +19,15 @@ class Repayment(NamedTuple):
 
 
 def read(lines: Iterable[str]) -> dict[str, Repayment]:
-    """The repayments, discharges and waivers in a dump, by id. No client orders any."""
+    """The repayments, discharges, waivers and rulings in a dump, by id. No client orders any."""
     found = {}
     for row in csv.DictReader(lines):
         if row.get("repays"):
             found[row["id"]] = Repayment(row["repays"], int(row["face"]))
         elif (row.get("name") or "").startswith(("discharge:", "waiver:")):
             found[row["id"]] = Repayment(row["name"].split(":")[1], 0)
+        elif (row.get("name") or "").startswith("ruling:"):
+            found[row["id"]] = Repayment("", 0)  # It is no payment either, and ends no debt.
     return found
 
 

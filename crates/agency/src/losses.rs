@@ -171,7 +171,7 @@ impl Loss {
             return None;
         }
         let LocalBody::Send { to, amount, .. } = lattice.fields(at).body else { return None };
-        if let Some(Purpose::Repays { .. } | Purpose::Discharges(_) | Purpose::Waives(_)) = lattice.purpose(at) {
+        if lattice.purpose(at).is_some_and(|it| matches!(it, Purpose::Repays { .. }) || it.declared_loser().is_some()) {
             return None;
         }
         Some(Self {

@@ -118,6 +118,7 @@ impl PaymentTable {
             (Some(Purpose::Repays { .. }), _) => "repayment",
             (Some(Purpose::Discharges(_)), _) => "discharge",
             (Some(Purpose::Waives(_)), _) => "waiver",
+            (Some(Purpose::Upholds(_)), _) => "ruling",
             (Some(Purpose::Returns(_)), _) => "return",
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",

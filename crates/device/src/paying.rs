@@ -22,7 +22,7 @@ use crate::role::NewPayments;
 use crate::{Action, Context, Device};
 
 /// The most receives, or repayments, signed in one flush, so that a heap of small payments cannot hold up the rest.
-const CLAIMS_A_FLUSH: usize = 64;
+pub(crate) const CLAIMS_A_FLUSH: usize = 64;
 
 /// The owner, and her wallet log.
 pub(crate) struct Account<F> {
@@ -469,7 +469,7 @@ impl<D: Disk> Device<D> {
                 let (owner, view) = (&mut account.owner, self.role.view());
                 last.and_then(|last| owner.top_up_after(&*view, &last)).or_else(|| owner.repay_next(&*view))
             });
-            let Some(repayment) = repayment else { return self.discharge_retried() };
+            let Some(repayment) = repayment else { return self.declare_unasked() };
             if let LogEntry::Signed { block, .. } = &repayment
                 && let Some(Purpose::Repays { send, .. }) = block.body.purpose()
             {
@@ -479,24 +479,6 @@ impl<D: Disk> Device<D> {
                 self.cx.clock.wake_after(Timer::Retry);
                 return false;
             }
-        }
-        true
-    }
-
-    /// Discharges the losers that the last review has found retried. Says whether it has stopped early.
-    fn discharge_retried(&mut self) -> bool {
-        for _ in 0..CLAIMS_A_FLUSH {
-            let discharge = self.account.as_mut().and_then(|it| it.owner.discharge_next(&*self.role.view()));
-            let Some(discharge) = discharge else { return false };
-            let Ok(send) = self.sign(discharge) else {
-                self.cx.clock.wake_after(Timer::Retry);
-                return false;
-            };
-            if let Some(receive) = self.owner().and_then(|owner| owner.reclaim_discharge(&*self.role.view(), send)) {
-                // Otherwise it is claimed as any payment is.
-                _ = self.sign(receive);
-            }
-            self.cx.clock.wake_after(Timer::FollowUp);
         }
         true
     }

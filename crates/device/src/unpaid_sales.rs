@@ -1,12 +1,13 @@
 //! Lost payments that their payer has discharged, though the till shows that nothing has paid their sales.
 //!
 //! No other node can tell that a discharge is false. The payee keeps such a loss against her limit, and hands the payer's
-//! signed notes back. The payer's wallet then repays unasked.
+//! signed notes back. The payer's wallet then repays unasked. If it does not, she takes the notes to the agency as a [`Contest`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Amount, BlockId, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, Purpose, Verdict};
 use kestrel_store::Disk;
+use kestrel_wallet::contest::Contest;
 use kestrel_wallet::history::Direction;
 use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{Owner, Payment, View};
@@ -104,7 +105,8 @@ impl<D: Disk> Device<D> {
         let mut pairs = Vec::new();
         for sends in self.incomes_like_lost_sales(owner, &*view).into_values() {
             pairs.extend(possible_retries(&*view, &sends).filter(|(loser, winner)| !precedes(winner, loser)));
-            let unpaid = unpaid(&*view, &sends, precedes);
+            let mut unpaid = unpaid(&*view, &sends, precedes);
+            unpaid.retain(|loser, _| !owner.has_declared(Purpose::Waives(*loser)));
             if let Some(first) = unpaid.keys().next()
                 && sends.len() > 1
             {
@@ -116,9 +118,22 @@ impl<D: Disk> Device<D> {
         drop(view);
         self.notes.hand_back(evidence);
         let retried = self.retried_among(pairs);
-        let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales, retried));
-        self.sleep.has_news |= is_news;
+        let Some(account) = &mut self.account else { return false };
+        let is_news = account.owner.note_unpaid_sales(sales);
+        self.sleep.has_news |= account.owner.note_retried_incomes(retried) || is_news;
         is_news
+    }
+
+    /// What the owner can show the agency, if this payment to her is discharged and its sale is unpaid.
+    /// Call it straight after [`Device::review_history`] has said that no work is left.
+    pub fn contest(&self, loser: &BlockId) -> Option<Contest> {
+        let (owner, view) = (self.owner().filter(|owner| owner.is_unpaid_sale(loser))?, self.role.view());
+        let mut sends =
+            self.incomes_like_lost_sales(owner, &*view).remove(&(loser.account, view.payment(loser)?.amount))?;
+        // Those that follow the fork matter, and they are the nearest to the loser.
+        sends.sort_by_key(|send| (send.id != *loser, send.id.seq < loser.seq, send.id.seq.abs_diff(loser.seq)));
+        let notes = sends.iter().filter_map(|send| self.notes.signed(&send.id)).take(Contest::MOST_NOTES);
+        Some(Contest { loser: *loser, notes: notes.cloned().collect() })
     }
 
     /// By payer and face amount, the payments to the owner that look like a lost one which has answered a request, or is owed.
@@ -127,8 +142,8 @@ impl<D: Disk> Device<D> {
         for number in owner.history().lost_incomes() {
             let Some(payment) = view.listed(number) else { continue };
             let send = view.id_of(number);
-            let may_be_owed = entries[&number].state.owing.owed > 0 || owner.is_retried_income(&send);
-            if self.notes.answered(&send).is_none() && !(may_be_owed && self.has_order_secret(&send)) {
+            let is_owed = entries[&number].state.owing.owed > 0;
+            if self.notes.answered(&send).is_none() && !(is_owed && self.has_order_secret(&send)) {
                 continue;
             }
             // A light wallet may have forgotten the repayment.

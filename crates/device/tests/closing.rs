@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::{Message, StandingMessage};
-use kestrel_lattice::debts::reimbursement_name;
+use kestrel_lattice::debts::{LiabilityKind, reimbursement_name};
 use kestrel_lattice::{BlockId, Body, Purpose, Verdict};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::{AccountStanding, Finding, Flag};
@@ -102,6 +102,8 @@ fn inherit_a_short_debt(mesh: &mut Mesh) -> BlockId {
 fn a_light_heirs_taps_pay_no_more_than_she_has_inherited() {
     let mut mesh = Mesh::new("LGlll");
     let short = inherit_a_short_debt(&mut mesh);
+    let listed = |mesh: &Mesh| Vec::from_iter(mesh[HEIR].owner().unwrap().debts().map(|it| (it.kind, it.optional)));
+    assert_eq!(listed(&mesh), [(LiabilityKind::InheritedDue, 200)]);
     for is_first in [true, false] {
         while !mesh[HEIR].review_history() {}
         assert_eq!(mesh[HEIR].repay(&short).is_ok(), is_first);
@@ -109,7 +111,7 @@ fn a_light_heirs_taps_pay_no_more_than_she_has_inherited() {
     mesh.wait(30);
     assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [BALANCE, 2 * BALANCE + 200]);
     assert_eq!(mesh[LEDGER].flag(&mesh.address(HEIR)), None);
-    assert!(mesh[HEIR].owner().unwrap().debts().any(|debt| debt.optional == 500), "she may still pay the rest");
+    assert_eq!(listed(&mesh), [(LiabilityKind::InheritedShort, 500)], "she may still pay the rest");
 }
 
 #[test]

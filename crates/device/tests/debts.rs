@@ -2,10 +2,12 @@
 
 use kestrel_device::{Message, TagMessage};
 use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
-use kestrel_lattice::{BlockId, Keyring, Verdict};
+use kestrel_lattice::{Block, BlockId, Keyring, Verdict, fixture};
 use kestrel_light::{Message as Light, Report};
+use kestrel_proof::Flag;
 use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER, WalletLog};
-use kestrel_wallet::note::{Note, RequestName, Sale};
+use kestrel_wallet::contest::{BadContest, Contest, DebtState};
+use kestrel_wallet::note::{Note, RequestName, Sale, SignedNote};
 use kestrel_wallet::order_tag::ShortHash;
 use kestrel_wallet::page::{Limit, Row};
 use kestrel_wallet::{LogEntry, Order, Refusal};
@@ -458,9 +460,24 @@ fn a_retry_is_no_loss_though_its_payer_never_comes_back() {
     }
 }
 
+#[test]
+fn a_payees_discharge_ends_the_debt_on_every_node() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        assert_eq!(lost_without_the_payer(&mut mesh, true), 0);
+        let flags = [LEDGER, GATEWAY, STALL, SUPPLIER].map(|node| mesh[node].flag(&mesh.address(PAYER)));
+        assert_eq!((arrears(&mesh, PAYER), flags), (0, [None; 4]), "{kinds}");
+        assert!(rows(&mut mesh, STALL).iter().all(|row| row.cents > 1), "a discharge is no payment");
+
+        mesh.join(GATEWAY, PAYER);
+        mesh.wait(60);
+        assert_eq!((settled(&mesh), questions(&mesh)), ([BALANCE - PRICE, BALANCE + PRICE, BALANCE], 0), "{kinds}");
+    }
+}
+
 /// Otherwise her page would show nothing lost, and still call his next payment risky.
 #[test]
-fn a_stall_leaves_a_retry_to_a_payer_who_is_back_with_the_road() {
+fn a_stalls_loss_does_not_end_before_its_payer_is_cleared() {
     for kinds in KINDS {
         let mut mesh = Mesh::new(kinds);
         pay_on_both_branches(&mut mesh, PRICE, true);
@@ -470,27 +487,98 @@ fn a_stall_leaves_a_retry_to_a_payer_who_is_back_with_the_road() {
         for second in 0..90 {
             if second == 20 {
                 mesh.chain(&[GATEWAY, PAYER, STALL]);
+                mesh.is_settling = false;
             }
             mesh.wait(1);
             lost_by_stall(&mut mesh);
         }
         assert_eq!((lost_by_stall(&mut mesh), arrears(&mesh, PAYER)), (PRICE, PRICE), "{kinds}");
-        mesh.cut_off(PAYER);
+        mesh.is_settling = true;
         mesh.within(10, |mesh| lost_by_stall(mesh) == 0);
+        assert_eq!(mesh[STALL].flag(&mesh.address(PAYER)), None, "{kinds}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a retried payment is a loss")]
-fn a_retry_is_no_loss_though_its_payer_and_its_witness_stay_away() {
-    let mut mesh = Mesh::new("LGFFF");
-    mesh.meddle(|from, _, it| if from == GATEWAY && matches!(it, Message::Tags(_)) { Vec::new() } else { vec![it] });
-    assert_eq!(lost_without_the_payer(&mut mesh, true), 0, "a retried payment is a loss");
+fn a_payees_tap_ends_a_loss_though_its_payer_and_its_witness_stay_away() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        drop_tags(&mut mesh);
+        assert_eq!(lost_without_the_payer(&mut mesh, true), PRICE);
+        let listed = rows(&mut mesh, STALL);
+        let [lost, retry] = [true, false].map(|has_lost| {
+            let is_wanted = |row: &&Row| row.cents == PRICE && has_lost == (row.state.status.verdict == Verdict::Lost);
+            listed.iter().find(is_wanted).unwrap().id
+        });
+        assert_eq!(mesh[STALL].waive(&retry), Err(Refusal::NothingToWaive));
+        assert_eq!(mesh[SUPPLIER].waive(&lost), Err(Refusal::NothingToWaive));
+        for _ in 0..2 {
+            mesh[STALL].waive(&lost).unwrap();
+        }
+        mesh.wait(5);
+        assert_eq!((lost_by_stall(&mut mesh), arrears(&mesh, PAYER)), (0, 0), "{kinds}");
+        assert_eq!(mesh[SUPPLIER].flag(&mesh.address(PAYER)), None, "{kinds}");
+        let lattice = mesh[LEDGER].lattice();
+        assert_eq!(lattice.declaration_count(lattice.account(&lost.account).unwrap()), 1);
+
+        mesh.lose_disk(STALL);
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(60);
+        assert_eq!(lost_by_stall(&mut mesh), 0, "{kinds}");
+        assert!(rows(&mut mesh, STALL).iter().all(|row| row.cents > 1), "a waiver is no payment");
+    }
 }
 
-/// Only his own discharge clears him, and a standing does not say which debts it is for.
+/// The stall has been paid in cash.
 #[test]
-#[should_panic(expected = "his next payment is risky")]
+fn a_payer_does_not_repay_a_loser_that_its_payee_has_waived() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, 1);
+        mesh.cut_off(PAYER);
+        hamlet_comes_to_town(&mut mesh);
+        rows(&mut mesh, STALL);
+        mesh[STALL].waive(&lost).unwrap();
+        mesh.wait(5);
+        mesh.join(GATEWAY, PAYER);
+        mesh.wait(60);
+        mesh.cut_power(PAYER);
+        mesh.join(PAYER, STALL);
+        mesh.wait(60);
+        assert_eq!(settled(&mesh), [BALANCE - 1, BALANCE, BALANCE], "{kinds}");
+        assert_eq!(
+            (mesh[PAYER].owner().unwrap().debts().count(), owing(&mut mesh, PAYER, &lost).owed),
+            (0, 0),
+            "{kinds}"
+        );
+    }
+}
+
+#[test]
+fn a_waiver_that_its_signers_own_fork_rejects_is_signed_again() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, BALANCE);
+        hamlet_comes_to_town(&mut mesh);
+        mesh[STALL].sync().unwrap();
+        let twin = mesh.backup(STALL);
+        mesh.cut_off(STALL);
+        rows(&mut mesh, STALL);
+        mesh[STALL].waive(&lost).unwrap();
+        mesh.wait(1);
+        let with_waiver = mesh.backup(STALL);
+        for disk in [twin, with_waiver] {
+            assert_eq!(arrears(&mesh, PAYER), PRICE);
+            mesh.start_from(STALL, disk);
+            mesh.join(GATEWAY, STALL);
+            pay_for_good(&mut mesh, STALL, GATEWAY, 5);
+            mesh.wait(30);
+        }
+        assert_eq!(arrears(&mesh, PAYER), 0, "{kinds}");
+    }
+}
+
+#[test]
 fn a_stall_whose_loss_has_ended_accepts_its_payer() {
     let mut mesh = Mesh::new("LGlll");
     assert_eq!(lost_without_the_payer(&mut mesh, true), 0);
@@ -740,14 +828,83 @@ fn a_repayment_that_the_stall_withholds_ends_no_loss_until_it_is_final() {
 
 /// The payer's wallet never gets its notes back.
 #[test]
-#[should_panic(expected = "the payer is not flagged")]
-fn a_payer_who_falsely_discharges_one_of_two_sales_is_in_arrears() {
+fn a_payer_who_falsely_discharges_one_of_two_sales_is_in_arrears_once_the_agency_has_seen_the_notes() {
+    for kinds in KINDS_WITH_AGENCY {
+        let mut mesh = Mesh::new(kinds);
+        let lost = sell_on_both_branches(&mut mesh, "oil");
+        assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
+        mesh.cut_off(PAYER);
+        mesh.join(LEDGER, AGENCY);
+        mesh.wait(60);
+        assert_eq!(arrears(&mesh, PAYER), 0);
+
+        let contest = mesh[STALL].contest(&lost).unwrap();
+        let findings = contest.judge(mesh[AGENCY].lattice()).unwrap();
+        assert_eq!((findings.state, findings.sales, findings.payments), (DebtState::Discharged, 2, 1), "{kinds}");
+        mesh[AGENCY].uphold(&lost).unwrap();
+        mesh.wait(10);
+        assert_eq!(contest.judge(mesh[AGENCY].lattice()).unwrap().state, DebtState::Upheld);
+        assert_eq!(arrears(&mesh, PAYER), PRICE, "the payer is not flagged");
+        assert_eq!(mesh[SUPPLIER].flag(&lost.account), Some(Flag::Arrears), "{kinds}");
+        assert_eq!((owing(&mut mesh, STALL, &lost).owed, mesh[STALL].contest(&lost)), (PRICE, None), "{kinds}");
+
+        mesh.join(GATEWAY, PAYER);
+        mesh.wait(60);
+        assert_eq!(mesh[PAYER].decline_debt(&lost), Err(Refusal::NothingOwed));
+        assert_eq!(tap(&mut mesh, PAYER, &lost).is_ok(), kinds == KINDS_WITH_AGENCY[0], "only a light wallet needs it");
+        mesh.wait(30);
+        assert_eq!((settled(&mesh)[1], lost_by_stall(&mut mesh)), (BALANCE + 2 * PRICE, 0), "{kinds}");
+        assert_eq!(mesh[SUPPLIER].flag(&lost.account), None, "{kinds}");
+    }
+}
+
+#[test]
+fn notes_prove_nothing_against_a_true_retry_or_unless_the_payer_has_signed_them() {
     let mut mesh = Mesh::new("LGFFF");
-    let lost = sell_on_both_branches(&mut mesh, "oil");
-    assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
-    mesh.cut_off(PAYER);
-    mesh.wait(60);
-    assert_eq!(arrears(&mesh, PAYER), PRICE, "the payer is not flagged");
+    let lost = sell_on_both_branches(&mut mesh, "rice");
+    let retry = rows(&mut mesh, STALL).into_iter().find(|row| row.cents == PRICE && row.id != lost).unwrap().id;
+    assert_eq!(mesh[STALL].contest(&lost), None);
+    let note = |signer: usize, send, request: &str| {
+        let request = Some(RequestName::of_key(request.as_bytes()));
+        let note = Note { send, payee: mesh.address(STALL), request, time: 0, words: Default::default() };
+        SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[signer], note)
+    };
+    let is_proved = |loser, notes| Contest { loser, notes }.judge(mesh[LEDGER].lattice()).map(|it| it.is_proved());
+    let (first, unrelated) = (note(PAYER, lost, "rice"), mesh.town.heads[PAYER]);
+    assert_eq!(is_proved(lost, vec![first.clone(), note(PAYER, retry, "oil")]), Ok(true));
+    assert_eq!(is_proved(lost, vec![first.clone(), note(PAYER, retry, "rice")]), Ok(false));
+    assert_eq!(is_proved(lost, vec![first.clone(), note(PAYER, lost, "oil")]), Ok(false));
+    assert_eq!(is_proved(lost, vec![first.clone(), note(PAYER, unrelated, "oil")]), Ok(false));
+    assert_eq!(is_proved(lost, vec![first.clone(), note(STALL, retry, "oil")]), Err(BadContest::FalseNote));
+    assert_eq!(is_proved(retry, vec![first]), Err(BadContest::NotLost));
+}
+
+/// Only the gateway has the loser, and with no signature, as after a new ledger key has voided its checkpoint.
+#[test]
+fn a_loser_with_no_signature_is_a_question_and_is_paid_only_at_her_word() {
+    for (kinds, is_retried) in KINDS.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
+        let mut mesh = Mesh::new(kinds);
+        let block = Block::after(&mesh.town.heads[PAYER], fixture::send(mesh.address(STALL), PRICE));
+        let lost = mesh.town.fixture.network.id(&block);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+        pay_for_good(&mut mesh, PAYER, STALL, if is_retried { PRICE } else { 1 });
+        for node in [LEDGER, GATEWAY].into_iter().chain(if kinds == "LGFFF" { PAYER..STALL + 1 } else { 0..0 }) {
+            mesh[node].admit(|lattice| lattice.insert(&lost, &block, None));
+        }
+        mesh.wait(60);
+        let debts = Vec::from_iter(mesh[PAYER].owner().unwrap().debts().map(|it| (it.kind, it.due, it.optional)));
+        let kind = if is_retried { LiabilityKind::Lost } else { LiabilityKind::UnsignedLost };
+        assert_eq!((debts, arrears(&mesh, PAYER)), (vec![(kind, 0, PRICE)], PRICE), "{kinds}");
+        if is_retried {
+            mesh[PAYER].decline_debt(&lost).unwrap();
+        } else {
+            tap(&mut mesh, PAYER, &lost).unwrap();
+            assert_eq!(tap(&mut mesh, PAYER, &lost), Err(Refusal::NothingOwed), "{kinds}");
+        }
+        mesh.wait(30);
+        let paid = PRICE + u64::from(!is_retried);
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER), questions(&mesh)), (BALANCE + paid, 0, 0), "{kinds}");
+    }
 }
 
 #[test]

@@ -144,6 +144,7 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
             Some(Purpose::Name(name)) => format!(",,{name}"),
             Some(Purpose::Discharges(it)) => format!(",,discharge:{}:{}", text(Some(it.loser)), it.retry),
             Some(Purpose::Waives(loser)) => format!(",,waiver:{}", text(Some(loser))),
+            Some(Purpose::Upholds(loser)) => format!(",,ruling:{}", text(Some(loser))),
             Some(Purpose::Refunds(sale)) => format!(",,refund:{}", text(Some(sale))),
             Some(Purpose::Returns(send)) => format!(",,return:{}", text(Some(send))),
         };

@@ -66,7 +66,7 @@ pub enum Purpose {
     },
     /// The agency's name for a grant or a mint, by which its chain shows what it has paid.
     Name(Hash),
-    /// It is a send to its own account, and is signed only to say this.
+    /// It is a send to its own account, and is signed only to say this. The loser's payer signs it, or its payee.
     Discharges(Discharge),
     /// Like a discharge it is no payment. The payee of this lost send says that its payer does not owe it.
     Waives(BlockId),
@@ -74,12 +74,22 @@ pub enum Purpose {
     Refunds(BlockId),
     /// It gives the agency back what this send has brought since the agency made it good.
     Returns(BlockId),
+    /// Like a discharge it is no payment. The agency rules that this lost send is still owed, whoever has discharged it.
+    Upholds(BlockId),
 }
 
 impl Purpose {
     /// Whether a send with this purpose, or with none, is a payment that its payer ordered.
     pub fn is_ordinary(purpose: Option<Self>) -> bool {
         matches!(purpose, None | Some(Self::Refunds(_)))
+    }
+
+    /// The lost send that a discharge, a waiver or a ruling is about.
+    pub fn declared_loser(&self) -> Option<BlockId> {
+        match self {
+            Self::Discharges(Discharge { loser, .. }) | Self::Waives(loser) | Self::Upholds(loser) => Some(*loser),
+            _ => None,
+        }
     }
 }
 
@@ -221,13 +231,14 @@ impl Body {
         Self::declaration(payee, Purpose::Waives(loser))
     }
 
-    fn declaration(account: Address, purpose: Purpose) -> Self {
+    /// The send by which an account declares something of a lost send: a cent to itself.
+    pub fn declaration(account: Address, purpose: Purpose) -> Self {
         Self::send(account, Amount::try_from(1).expect("a cent is an amount"), 0).with_purpose(purpose)
     }
 
-    /// Whether it carries a discharge or a waiver, and so is no payment.
+    /// Whether it carries a discharge, a waiver or a ruling, and so is no payment.
     pub fn is_declaration(&self) -> bool {
-        matches!(self.purpose(), Some(Purpose::Discharges(_) | Purpose::Waives(_)))
+        self.purpose().is_some_and(|purpose| purpose.declared_loser().is_some())
     }
 
     /// Its order tag, if it is a send that has one.

@@ -22,12 +22,15 @@ pub enum Inadmissible {
     /// A mint has another purpose than a name.
     #[error("only a send can name another send")]
     MintRepays,
-    /// A discharge is for another account's send, or pays somebody.
-    #[error("a discharge is a cent to its own account, and names a send of that account")]
+    /// A discharge pays somebody.
+    #[error("a discharge is a cent to its own account")]
     Discharge,
     /// A waiver is for a send of its own account, or pays somebody.
     #[error("a waiver is a cent to its own account, and names a send of another account")]
     Waiver,
+    /// A ruling is not the agency's, or pays somebody.
+    #[error("a ruling is a cent from the agency to itself")]
+    Ruling,
     /// A return pays somebody else than the agency.
     #[error("only the agency can be returned what it has made good")]
     Return,
@@ -190,6 +193,7 @@ impl Network {
             }
             Some(Purpose::Waives(loser)) => _ = hash_id(hasher.update(b"w"), &loser),
             Some(Purpose::Refunds(sale)) => _ = hash_id(hasher.update(b"f"), &sale),
+            Some(Purpose::Upholds(loser)) => _ = hash_id(hasher.update(b"h"), &loser),
             Some(Purpose::Returns(send)) => _ = hash_id(hasher.update(b"g"), &send),
         }
         if let Some(tag) = block.body.tag() {
@@ -234,8 +238,9 @@ impl Network {
         match purpose {
             Purpose::Name(_) if *account != self.agency_address => Err(Inadmissible::NotAgency),
             Purpose::Repays { .. } if body.due().is_some() => Err(Inadmissible::DueRepayment),
-            Purpose::Discharges(it) if it.loser.account != *account || *body != Body::discharge(it) => {
-                Err(Inadmissible::Discharge)
+            Purpose::Discharges(_) if *body != Body::declaration(*account, purpose) => Err(Inadmissible::Discharge),
+            Purpose::Upholds(_) if *account != self.agency_address || *body != Body::declaration(*account, purpose) => {
+                Err(Inadmissible::Ruling)
             }
             Purpose::Waives(loser) if loser.account == *account || *body != Body::waiver(*account, loser) => {
                 Err(Inadmissible::Waiver)

@@ -109,12 +109,27 @@ fn a_waiver_a_return_and_a_due_date_are_admitted_only_where_they_mean_something(
 }
 
 #[test]
-fn a_waiver_is_found_by_the_account_whose_send_it_names() {
+fn a_declaration_counts_for_the_account_whose_send_it_names_once_it_is_anchored() {
     let mut town = Town::new(&[50, 50]);
     let lost = town.send(1, 2, 5);
-    let waiver = town.sign(2, Body::waiver(town.heads[2].account, lost));
-    let found = |who| Vec::from_iter(town.lattice.waivers_for(town.account(who)));
-    assert_eq!([1, 2].map(found), [vec![(town.at(&waiver), lost)], vec![]]);
+    town.sign(2, Body::waiver(town.heads[2].account, lost));
+    let counts = |town: &Town| [1, 2].map(|who| town.lattice.declaration_count(town.account(who)));
+    assert_eq!(counts(&town), [0, 0]);
+    town.anchor();
+    assert_eq!(counts(&town), [1, 0]);
+}
+
+#[test]
+fn only_the_agency_rules_and_no_declaration_pays_anybody() {
+    let town = Town::new(&[50, 50]);
+    let (agency, payee, loser) = (town.heads[0], town.heads[1], town.heads[2]);
+    let admits = |head, body| town.fixture.network.admits(&Block::after(&head, body));
+    let (ruling, discharge) = (Purpose::Upholds(loser), Purpose::Discharges(Discharge { loser, retry: 1 }));
+    assert_eq!(admits(agency, Body::declaration(agency.account, ruling)), Ok(()));
+    assert_eq!(admits(payee, Body::declaration(payee.account, ruling)), Err(Inadmissible::Ruling));
+    assert_eq!(admits(agency, Body::declaration(payee.account, ruling)), Err(Inadmissible::Ruling));
+    assert_eq!(admits(payee, Body::declaration(payee.account, discharge)), Ok(()));
+    assert_eq!(admits(payee, Body::declaration(loser.account, discharge)), Err(Inadmissible::Discharge));
 }
 
 #[test]

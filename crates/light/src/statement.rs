@@ -4,7 +4,7 @@
 //! has proved for itself: see `wallet/debts`.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS, Owing};
@@ -16,6 +16,7 @@ use crate::Item;
 
 /// Each list has the most urgent so many. Others take their places as those are paid.
 const MOST_LISTED: usize = 32;
+const MOST_WAIVED: usize = 256;
 const MOST_OWING: usize = 2 * MOST_LISTED;
 /// So many of an account's latest provisional blocks are searched for rejected claims, and so many of those are listed.
 const SEARCHED_BLOCKS: usize = 1 << 16;
@@ -27,7 +28,7 @@ pub struct Statement {
     /// Her latest losing branches that have a send. She reads them, and works out her lost debts herself.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub lost_branches: Vec<LostBranch>,
-    /// Her short and inherited debts.
+    /// Her short and inherited debts, and the lost ones that her own history cannot show: unsigned, or upheld by the agency.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub liabilities: Vec<Liability>,
     /// See [`Debts::held_back`].
@@ -54,6 +55,9 @@ pub struct Statement {
     /// If she has asked for [`Item::RejectedIncomes`], that page of them. The digest leaves it out.
     #[serde(deserialize_with = "at_most::<_, _, { Item::REJECTED_PAGE }>")]
     pub rejected_page: Vec<(BlockId, Owing)>,
+    /// Her latest lost sends that their payees have waived.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WAIVED>")]
+    pub waived: Vec<BlockId>,
 }
 
 /// A branch that has lost.
@@ -67,18 +71,18 @@ pub struct LostBranch {
 
 impl Statement {
     /// An account's statement at a full node. The work is counted in the prover's steps.
-    /// With it come the accounts that owe her for a lost send.
+    /// With it come the payers of her lost incomes, each with whether it still owes her.
     pub(crate) fn of<S: BlockStore>(
         lattice: &Lattice<S>,
         prover: &FullProver<S>,
         account: Acct,
         rejected_incomes: impl ExactSizeIterator<Item = Ref>,
         rejected_claims: Vec<(u32, Judgement)>,
-    ) -> (Self, BTreeSet<Acct>) {
+    ) -> (Self, BTreeMap<Acct, bool>) {
         let debts = Debts::new(lattice);
         let mut liabilities = debts.liabilities(account);
         liabilities.retain(|debt| debt.kind != LiabilityKind::Lost);
-        liabilities.sort_by_key(|debt| debt.due == 0);
+        liabilities.sort_by_key(|debt| (debt.due == 0, debt.kind != LiabilityKind::UnsignedLost));
         liabilities.truncate(MOST_LISTED);
 
         let send_of = |at: Ref| match lattice.fields(at).body {
@@ -101,8 +105,10 @@ impl Statement {
         let rejected_incomes = Vec::from_iter(rejected_incomes.take(MOST_LISTED));
         owing.extend(rejected_incomes.iter().map(|send| (*send, owing_of(*send))));
         let sends = rejected.iter().map(|(send, _)| send).chain(&rejected_incomes).copied();
-        let unpaid = sends.filter(|send| has_lost(*send) && !is_made_good(*send));
-        let debtors = unpaid.map(|send| lattice.fields(send).account).collect();
+        let mut debtors = BTreeMap::new();
+        for send in sends.filter(|send| has_lost(*send)) {
+            *debtors.entry(lattice.fields(send).account).or_default() |= !is_made_good(send);
+        }
 
         let statement = Self {
             lost_branches: lost_branches(lattice, account),
@@ -113,6 +119,7 @@ impl Statement {
             made_good,
             rejected_count,
             rejected_page: Vec::new(),
+            waived: debts.waived(account).into_iter().rev().take(MOST_WAIVED).map(|send| lattice.id(send)).collect(),
             rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
@@ -204,4 +211,24 @@ pub(crate) fn rejected_claims<S: BlockStore>(
         }
     }
     claims
+}
+
+/// What a statement has rested on of one payer of a lost income.
+#[derive(PartialEq, Eq)]
+pub(crate) struct DebtorState {
+    /// Its anchored blocks, if it still owed her.
+    height: Option<u32>,
+    /// See [`Lattice::declaration_count`]. A ruling can make a debt of a loss that was made good.
+    declarations: u32,
+}
+
+impl DebtorState {
+    pub fn of(lattice: &Lattice<impl BlockStore>, debtor: Acct, owes: bool) -> Self {
+        let height = if owes { Some(lattice.anchored(debtor)) } else { None };
+        Self { height, declarations: lattice.declaration_count(debtor) }
+    }
+
+    pub fn has_changed(&self, lattice: &Lattice<impl BlockStore>, debtor: Acct) -> bool {
+        *self != Self::of(lattice, debtor, self.height.is_some())
+    }
 }

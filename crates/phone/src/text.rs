@@ -85,6 +85,9 @@ names!(LiabilityKind {
     Short => "short",
     InheritedLost => "inherited-lost",
     InheritedShort => "inherited-short",
+    UnsignedLost => "unsigned-lost",
+    Upheld => "upheld",
+    InheritedDue => "inherited-short",
 });
 names!(Stage {
     Sending => "sending",

@@ -25,6 +25,7 @@
 pub mod advice;
 pub mod cash_out;
 mod claims;
+pub mod contest;
 pub mod full;
 pub mod history;
 mod identity;

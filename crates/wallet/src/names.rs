@@ -298,15 +298,7 @@ impl NameIndex {
 
     fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> Vec<(AgencyPayment, u32)> {
         let parent = |at: Ref| lattice.prev(at, &lattice.record(at));
-        // A loser that only a checkpoint vouches for may be the work of a stolen ledger key.
-        let mut signed = BTreeSet::new();
-        for at in lattice.others(agency).rev() {
-            if signed.contains(&at) || lattice.stored_proof(at).is_some() {
-                signed.insert(at);
-                signed.extend(parent(at));
-            }
-        }
-
+        let signed = kestrel_lattice::debts::signed_losers_of(lattice, agency);
         let (mut fork_seqs, mut lost) = (BTreeMap::new(), Vec::new());
         for at in lattice.others(agency) {
             let inherited = parent(at).and_then(|parent| fork_seqs.get(&parent).copied());

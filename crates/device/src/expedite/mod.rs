@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Run};
 use kestrel_light::Destination;
-use kestrel_proof::{Builder, Evidence, FullProver, Prover};
+use kestrel_proof::{Builder, Conflict, Evidence, FullProver, Prover};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
@@ -20,6 +20,7 @@ use self::late::{LateBlocks, Part};
 use self::queue::Queue;
 use crate::any_role::AnyRole;
 use crate::full::Full;
+use crate::full::conflicts::is_shown;
 use crate::{Device, Message};
 
 /// The most bytes of a head, with its account's `open`, and of a chain.
@@ -59,9 +60,18 @@ impl<D: Disk> Device<D> {
         if self.full().is_some() {
             let Ok(verified) = self.role.admit(&mut self.cx, peer, evidence.clone()) else { return };
             self.note_own_blocks(&verified);
+            self.note_proved_conflict(&verified);
         }
         if self.hop_to_ledger().is_some_and(|next_hop| next_hop != peer) && !self.has_uploaded(&evidence) {
             self.expediter.push(self.cx.clock.now(), Some(peer), evidence);
+        }
+    }
+
+    /// On a full node that has just been given this proof, sends it on if its blocks could not be kept. See `standings::unheld`.
+    pub(crate) fn expedite_conflict(&mut self, peer: Peer, conflict: &Conflict, proof: Evidence) {
+        let Some(full) = self.full() else { return };
+        if !is_shown(&full.lattice, conflict) && !full.standings.clears(conflict) {
+            self.expediter.push(self.cx.clock.now(), Some(peer), proof);
         }
     }
 

@@ -16,6 +16,11 @@ pub(super) struct Returning {
 }
 
 impl<F: File> Notes<F> {
+    /// A payment's note under its payer's signature.
+    pub fn signed(&self, send: &BlockId) -> Option<&SignedNote> {
+        self.book.note(send)
+    }
+
     /// From now on, hands back the notes of these payments to the owner.
     pub fn hand_back(&mut self, sends: Vec<BlockId>) {
         let last_link = |send| self.returning.iter().find(|it| it.send == send)?.link;

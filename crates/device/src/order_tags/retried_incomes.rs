@@ -2,10 +2,11 @@
 //!
 //! A payee who is a payment's witness gets the secret of its order, and any other witness a seal. From the secret she works out
 //! the seal that a retry would have, and asks her neighbourhood for it by name. Nobody but the payer can have made it.
+//! If it comes, she discharges the loser herself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Discharge};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::order_tag::{OrderTag, ShortHash};
@@ -29,28 +30,27 @@ impl SealSearch {
 }
 
 impl<D: Disk> Device<D> {
-    /// Of these losers, each with a winner that may be its retry, those that the tags show to be retried. The other seals are sought.
-    pub(crate) fn retried_among(&mut self, pairs: Vec<(BlockId, BlockId)>) -> BTreeSet<BlockId> {
+    /// Of these losers, each with a winner that may be its retry, the discharges that the tags justify. The other seals are sought.
+    pub(crate) fn retried_among(&mut self, pairs: Vec<(BlockId, BlockId)>) -> Vec<Discharge> {
         let (book, mut wanted) = (&self.order_tags.book, Vec::new());
-        let (mut retried, mut retries) = (BTreeSet::new(), BTreeSet::new());
+        let (mut retried, mut retries) = (BTreeMap::new(), BTreeSet::new());
         for (loser, winner) in pairs.into_iter().take(MOST_PAIRS) {
             let seal_by = |send| book.secret_of(send)?.seal_of_retry(&winner);
             let Some(seal) = seal_by(&loser) else { continue };
             if seal_by(&winner) == Some(seal) || book.tags().any(|tag| *tag == seal) {
-                if retries.insert(winner) {
-                    retried.insert(loser);
+                if !retried.contains_key(&loser) && retries.insert(winner) {
+                    retried.insert(loser, winner.seq);
                 }
             } else if book.secret_of(&winner).is_none() {
                 wanted.push((loser, seal));
             }
         }
-        // A payer who is here discharges the loser herself, and that ends the loss and her arrears together.
-        wanted.retain(|(loser, _)| self.cx.neighbours.values().all(|it| it.address != loser.account));
-        let wanted = Vec::from_iter(wanted.into_iter().filter(|(loser, _)| !retried.contains(loser)).map(|it| it.1));
+        wanted.retain(|(loser, _)| !retried.contains_key(loser));
+        let wanted = Vec::from_iter(wanted.into_iter().map(|(_, seal)| seal));
         if wanted != self.order_tags.seals.wanted {
             (self.order_tags.seals, self.sleep.has_news) = (SealSearch { wanted, asked: BTreeSet::new() }, true);
         }
-        retried
+        retried.into_iter().map(|(loser, retry)| Discharge { loser, retry }).collect()
     }
 
     pub(crate) fn has_order_secret(&self, send: &BlockId) -> bool {

@@ -12,6 +12,8 @@ use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice};
 use kestrel_proof::{Conflict, Finding, Flag, Flags, Standings};
 use kestrel_sync::{Clock, Meter, Timer};
 
+use super::unheld::UnheldConflicts;
+
 /// A flush reviews accounts until they have had about so many losers in all. Each account counts as [`ACCOUNT_WORK`] more.
 const WORK_A_SLICE: u32 = 16_384;
 const ACCOUNT_WORK: u32 = 256;
@@ -30,6 +32,7 @@ pub(crate) struct Issuer {
     /// Since when each has been in arrears by short sends alone. A restart begins the grace again.
     short_since: BTreeMap<Acct, Duration>,
     clearings: Meter<Acct>,
+    pub(super) unheld: UnheldConflicts,
     /// The last search for accounts that have changed, and the last review of all debtors.
     last_search: Option<(Revision, Duration)>,
     last_sweep: Option<(Revision, Duration)>,
@@ -49,10 +52,11 @@ struct Review {
     awaited_anchors: Option<u32>,
 }
 
-/// What is cheap to read of an account, and changes when it forks, cheats, is closed or gets a standing.
+/// What is cheap to read of an account, and changes when it forks, cheats, is closed, is spoken of or gets a standing.
 #[derive(PartialEq, Eq)]
 struct Outline {
     losers: u32,
+    declarations: u32,
     has_repeated_winner: bool,
     is_closed: bool,
     standing: Option<u64>,
@@ -62,6 +66,7 @@ impl Outline {
     fn of(lattice: &Lattice<impl BlockStore>, standings: &Standings, account: Acct) -> Self {
         Self {
             losers: lattice.losers_of(account),
+            declarations: lattice.declaration_count(account),
             has_repeated_winner: lattice.has_repeated_winner(account),
             is_closed: lattice.heir(account).is_some(),
             standing: standings.get(&lattice.address(account)).map(|standing| standing.fingerprint()),
@@ -73,16 +78,18 @@ impl Issuer {
     pub fn new() -> Self {
         let (reviewed, write_off, queue, postponed, short_since, last_search, last_sweep) = Default::default();
         let clearings = Meter::new(CLEARINGS, Timer::ClearingRefill.period());
-        Self { reviewed, write_off, queue, postponed, short_since, clearings, last_search, last_sweep }
+        let unheld = UnheldConflicts::default();
+        Self { reviewed, write_off, queue, postponed, short_since, clearings, unheld, last_search, last_sweep }
     }
 
     /// The findings to sign now.
     pub fn poll<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, standings: &Standings) -> Vec<Finding> {
+        let mut findings = self.clear_unheld(clock, lattice, standings);
         if Flags::new(lattice, standings).are_none() {
-            return Vec::new();
+            return findings;
         }
         self.fill_queue(clock, lattice, standings);
-        let (flags, mut findings, mut work) = (Flags::from_blocks(lattice), Vec::new(), 0);
+        let (flags, mut work) = (Flags::from_blocks(lattice), 0);
         while work < WORK_A_SLICE
             && let Some(account) = self.queue.pop_first()
         {
@@ -93,6 +100,22 @@ impl Issuer {
             clock.wake_after(Timer::NextSlice);
         }
         self.postponed.values().for_each(|until| clock.wake_by(*until));
+        findings
+    }
+
+    fn clear_unheld<S: BlockStore>(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<S>,
+        standings: &Standings,
+    ) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        for finding in self.unheld.poll(clock, lattice, standings) {
+            let address = finding.head.account;
+            if lattice.account(&address).is_some_and(|account| self.clearings.take(clock.now(), account)) {
+                findings.push(Finding { serial: next_serial(standings.finding(&address)), ..finding });
+            }
+        }
         findings
     }
 
@@ -164,8 +187,12 @@ impl Issuer {
             self.postponed.insert(account, now + Timer::DebtorSweep.period());
             return None;
         }
-        Some(Finding { serial: last.map_or(0, |last| last.serial.saturating_add(1)), ..finding })
+        Some(Finding { serial: next_serial(last), ..finding })
     }
+}
+
+fn next_serial(last: Option<&Finding>) -> u32 {
+    last.map_or(0, |last| last.serial.saturating_add(1))
 }
 
 /// Whether a finding tells light wallets anything that the last standing does not.

@@ -3,12 +3,14 @@
 //! | Module | Is |
 //! |---|---|
 //! | `issuer` | when the ledger signs one |
+//! | `unheld` | how it comes to clear a conflict whose blocks it cannot hold |
 //! | `gossip` | how neighbours come to hold the same ones |
 //! | `file` | how they outlast a restart, and a change of role |
 
 mod file;
 mod gossip;
 mod issuer;
+mod unheld;
 
 use std::collections::BTreeSet;
 
@@ -17,7 +19,7 @@ use file::StandingsFile;
 use gossip::StandingGossip;
 use issuer::Issuer;
 use kestrel_lattice::{Address, Network};
-use kestrel_proof::{AccountStanding, Flag, Standings};
+use kestrel_proof::{AccountStanding, Flag, Standings, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
@@ -91,6 +93,13 @@ impl<D: Disk> Device<D> {
     /// The latest standing that it has heard of each account.
     pub fn standings(&self) -> &Standings {
         self.role.standings()
+    }
+
+    /// On the ledger, takes note of any conflict that this evidence proves.
+    pub(crate) fn note_proved_conflict(&mut self, evidence: &Verified) {
+        if *self.network().ledger() == self.cx.identity.key.public() {
+            self.standings.issuer.unheld.hear(self.cx.clock.now(), self.role.network(), evidence);
+        }
     }
 
     /// The accounts that have a bad standing, or a conflict that no standing clears. It reads no block, so on a full node it

@@ -1,9 +1,10 @@
 //! An honest owner who has forked is cleared, on light wallets and on full nodes, and a cheat is not.
 
 use kestrel_device::{Message, STANDINGS_FILE, StandingMessage};
+use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, Body, Purpose};
 use kestrel_light::Record;
-use kestrel_proof::{AccountStanding, ConflictingPair, Finding, Flag, FullProver};
+use kestrel_proof::{AccountStanding, Builder, Conflict, ConflictingPair, Evidence, Finding, Flag, FullProver};
 use kestrel_store::{Disk, RecordLog};
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
@@ -426,6 +427,41 @@ fn an_account_that_forks_again_and_again_is_cleared_only_so_often() {
         settle(&mut mesh);
         assert_eq!(flag(&mesh, STALL, PAYER), if round <= 16 { None } else { Some(Flag::Conflict) });
     }
+}
+
+/// The stall has the second block of a losing branch, and every copy of the first is gone.
+#[test]
+fn a_fork_whose_losing_branch_no_full_node_can_hold_is_cleared_once_the_ledger_has_chosen() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let fork = mesh.town.heads[PAYER];
+    mesh.town.send(PAYER, BAKER, 1);
+    let winner = mesh.town.send(PAYER, BAKER, 2);
+    mesh.publish();
+    let mut elsewhere = Town::new(&[BALANCE; 5]);
+    assert_eq!(elsewhere.heads[PAYER], fork);
+    elsewhere.send(PAYER, BAKER, 3);
+    let loser = elsewhere.send(PAYER, STALL, 4);
+    let alone = |town: &Town, id| {
+        let prover = FullProver::new(&town.lattice, None);
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        builder.add_alone(&id).unwrap();
+        builder.finish_message()
+    };
+    let mut proof = alone(&mesh.town, winner);
+    proof.runs.extend(alone(&elsewhere, loser).runs);
+    let mut disk = mesh.backup(STALL);
+    let (mut log, _) = RecordLog::open::<Record>(&mut disk, format!("light-{}.log", mesh.address(STALL))).unwrap();
+    log.append(&[Record::Conflict(Conflict::somewhere_in(fork.account), proof)]).unwrap();
+    mesh.start_from(STALL, disk);
+
+    mesh.chain(&[LEDGER, GATEWAY, STALL, WALKER]);
+    mesh.wait(130);
+    assert_eq!([STALL, WALKER].map(|node| flag(&mesh, node, PAYER)), [Some(Flag::Conflict); 2]);
+    mesh.is_settling = true;
+    mesh.wait(65);
+    assert_eq!([STALL, WALKER].map(|node| flag(&mesh, node, PAYER)), [None; 2]);
+    assert_eq!(mesh.verdict(LEDGER, &loser), None);
 }
 
 #[test]

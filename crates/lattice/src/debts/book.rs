@@ -6,6 +6,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use super::declarations::Declarations;
 use super::lost::{self, After, PaidOrders};
 use super::sends::{Price, RepaymentChain, Send};
 use super::{Debts, total};
@@ -44,11 +45,15 @@ pub(super) struct LostSend {
     pub unrepaid: u64,
     /// The send that bears its order, if it is discharged.
     pub discharged_for: Option<Ref>,
+    /// See [`Debts::is_waived`].
+    pub is_waived: bool,
+    /// See [`Debts::is_upheld`].
+    pub is_upheld: bool,
 }
 
 impl LostSend {
     pub fn owed(&self) -> u64 {
-        if self.discharged_for.is_some() { 0 } else { self.unrepaid }
+        if self.discharged_for.is_some() || self.is_waived { 0 } else { self.unrepaid }
     }
 }
 
@@ -149,7 +154,13 @@ impl<S: BlockStore> Debts<'_, S> {
 
     fn add_lost(&self, book: &mut Book, account: Acct, losers: &[(Send, After)], sends: &[Send]) {
         let has_discharge = sends.iter().any(|send| matches!(send.purpose, Some(Purpose::Discharges(_))));
-        let orders = if has_discharge { Some(self.orders_among(account, losers, sends)) } else { None };
+        let declared = self.declarations(account, losers);
+        let is_any_named = has_discharge || !declared.is_empty();
+        let mut orders = PaidOrders::default();
+        if is_any_named {
+            orders = self.orders_among(account, losers, sends, &declared);
+            declared.add_payees_to(&mut orders);
+        }
         // The agency's name says which order a send is for, so it needs no discharge.
         let named = sends.iter().filter(|send| send.has_name());
         let named = BTreeMap::from_iter(named.map(|send| ((send.price(), send.seq), send.at)));
@@ -160,36 +171,56 @@ impl<S: BlockStore> Debts<'_, S> {
                 After::Fork(seq) => seq,
             };
             forks.push(fork);
+            // An id may have to be hashed again.
+            let id = if is_any_named { Some(self.lattice.id(send.at)) } else { None };
             let discharged_for = if send.has_name() {
                 named.range((send.price(), fork)..=(send.price(), u32::MAX)).next().map(|(_, at)| *at)
             } else {
-                let rival = orders.as_ref().and_then(|orders| orders.discharged_for(&self.lattice.id(send.at)));
+                let rival = id.and_then(|id| orders.discharged_for(&id));
                 rival.and_then(|it| self.find(&it.send).or_else(|| self.lattice.winner(account, it.paid_from)))
             };
             let lacks = if send.repays().is_some() { 0 } else { self.lacks(&send) };
             let unrepaid = lacks.saturating_sub(book.repaid(send.at));
             book.retries.extend(discharged_for);
             book.lost_index.insert(send.at, book.lost.len());
-            book.lost.push(LostSend { send, unrepaid, discharged_for });
+            let is_waived = id.is_some_and(|id| declared.waived.contains(&id));
+            let is_upheld = id.is_some_and(|id| declared.upheld.contains(&id));
+            book.lost.push(LostSend { send, unrepaid, discharged_for, is_waived, is_upheld });
         }
     }
 
-    /// The orders that an account's lost sends may have been for.
+    /// The orders that an account's lost sends may have been for. Its payees' discharges are left out, as on a light wallet, so
+    /// its owner goes on to settle each loser herself.
     pub fn paid_orders(&self, account: Acct) -> PaidOrders {
+        self.orders_and_declarations(account).0
+    }
+
+    pub(super) fn orders_and_declarations(&self, account: Acct) -> (PaidOrders, Declarations) {
         if self.lattice.losers_of(account) > self.most_losers {
-            return PaidOrders::default();
+            return Default::default();
         }
         let losers = self.lost_sends(account);
-        let Some(fork) = lost::first_fork(&losers) else { return PaidOrders::default() };
+        let Some(fork) = lost::first_fork(&losers) else { return Default::default() };
         let sends = Vec::from_iter(self.winners_from(account, fork).filter_map(|at| self.send(at)));
-        self.orders_among(account, &losers, &sends)
+        let declared = self.declarations(account, &losers);
+        (self.orders_among(account, &losers, &sends, &declared), declared)
     }
 
-    fn orders_among(&self, account: Acct, losers: &[(Send, After)], sends: &[Send]) -> PaidOrders {
+    fn orders_among(
+        &self,
+        account: Acct,
+        losers: &[(Send, After)],
+        sends: &[Send],
+        declared: &Declarations,
+    ) -> PaidOrders {
         // An id may have to be hashed again, so the winners that cannot matter are left out.
         let payees = BTreeSet::from_iter(losers.iter().map(|(send, _)| send.to).chain([account]));
         let winners = sends.iter().filter(|send| send.account == account && payees.contains(&send.to));
-        let winners = Vec::from_iter(winners.filter(|send| !send.has_name()).map(|send| self.with_ids(send)));
+        let is_overruled = |send: &Send| {
+            send.purpose.and_then(|it| it.declared_loser()).is_some_and(|loser| declared.upheld.contains(&loser))
+        };
+        let winners = winners.filter(|send| !send.has_name() && !is_overruled(send));
+        let winners = Vec::from_iter(winners.map(|send| self.with_ids(send)));
         let losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.with_ids(send), *after)));
         PaidOrders::new(&losers, &winners, |named| self.find(named).is_none())
     }

@@ -48,9 +48,11 @@ impl<S: BlockStore> Debts<'_, S> {
         found
     }
 
-    /// Changes when a closed account whose last heir this is gets another loser, or the agency pays for one.
+    /// Changes when a closed account whose last heir this is gets another loser, or another account pays for one or speaks of it.
     pub fn inheritance_revision(&self, heir: Acct) -> u32 {
-        let changes = |closed| self.lattice.losers_of(closed) + self.lattice.agency_payments_for(closed).count() as u32;
+        let lattice = self.lattice;
+        let payments = |closed| lattice.agency_payments_for(closed).count() as u32;
+        let changes = |closed| lattice.losers_of(closed) + lattice.declaration_count(closed) + payments(closed);
         self.predecessors(heir).into_iter().map(changes).fold(0, u32::wrapping_add)
     }
 

@@ -1,12 +1,15 @@
 //! Which of an account's lost sends are discharged. A full node and a light wallet both work that out here.
 //!
 //! A lost send is owed until a winner names it: a repayment, or a [`Discharge`], which says that another winner has paid the
-//! same order. Only the payer can know that. This module checks that it is possible.
+//! same order. Only the payer can know that, or a payee who has the retry's seal. This module checks that it is possible.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::{Address, Amount, BlockId, Discharge, Purpose};
+
+/// A waived loser's retry is sought among so many orders, since a cheat can make any number of both.
+const MOST_SOUGHT: usize = 64;
 
 /// One of the account's sends.
 #[derive(Debug, Clone, Copy)]
@@ -111,7 +114,7 @@ impl PaidOrders {
                         paid.add_order(send, (winner.to, face), winner.id.seq);
                     }
                 }
-                Some(Purpose::Name(_) | Purpose::Discharges(_) | Purpose::Waives(_) | Purpose::Returns(_)) => {}
+                Some(_) => {}
             }
         }
         for winner in winners {
@@ -167,6 +170,29 @@ impl PaidOrders {
         let Some(orders) = self.orders.get(&loser.terms) else { return };
         if let Ok(index) = orders.binary_search_by_key(&retry, |order| order.paid_from) {
             self.try_assign(&send, index);
+        }
+    }
+
+    /// Takes in the payees' discharges, and then takes each waived loser for any order that is left, so that its retry fills its gap.
+    ///
+    /// A payee's word counts only for an order that has no other loser. Nor does it count once the payer has discharged a loser at
+    /// that price since the fork: her answers go by number, so she may have counted the retry for another purchase.
+    pub(super) fn hear_payees(&mut self, retried: &[Discharge], waived: impl IntoIterator<Item = BlockId>) {
+        let has_discharge = |order: &&Order| order.subtrees.values().any(|(_, loser)| *loser != order.send);
+        let last_discharged = self.orders.iter().map(|(terms, orders)| (*terms, orders.iter().rfind(has_discharge)));
+        let counted = BTreeMap::from_iter(last_discharged.filter_map(|(terms, last)| Some((terms, last?.paid_from))));
+        let retried = retried.iter().map(|it| (it.loser, it.retry..=it.retry));
+        for (send, retries) in retried.chain(waived.into_iter().map(|send| (send, 0..=u32::MAX))) {
+            let Some(Loser { terms, fork, .. }) = self.losers.get(&send) else { continue };
+            let Some(orders) = self.orders.get(terms) else { continue };
+            if counted.get(terms).is_some_and(|paid_from| paid_from >= fork) {
+                continue;
+            }
+            let first = orders.partition_point(|order| order.paid_from < *fork.max(retries.start()));
+            let is_free = |order: &Order| order.subtrees.is_empty() && retries.contains(&order.paid_from);
+            if let Some(offset) = orders[first..].iter().take(MOST_SOUGHT).position(is_free) {
+                self.try_assign(&send, first + offset);
+            }
         }
     }
 

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `sends` | what a send lacks, and whether it makes another send good |
 //! | [`lost`] | which lost sends are discharged. Light wallets use it too. |
+//! | `declarations` | what payees and the agency have said of them |
 //! | `book` | one account's lost and short debts |
 //! | `excuses` | how much of a short debt is excused |
 //! | `early_top_ups` | what is topped up while the lien may yet take it |
@@ -18,6 +19,7 @@
 
 mod agency;
 mod book;
+mod declarations;
 mod earlier_grants;
 mod early_top_ups;
 mod excuses;
@@ -99,6 +101,12 @@ pub enum LiabilityKind {
     /// A short send of such an account, which is optional beyond the money that came with the account. Or a lost one that the
     /// agency has given her the money for, which is due.
     InheritedShort,
+    /// A lost send of her account that only a checkpoint vouches for. All is optional, since a stolen ledger key may have forged it.
+    UnsignedLost,
+    /// Her own lost send, which the agency has ruled to be still owed. A light wallet has no proof of that, so there it is optional.
+    Upheld,
+    /// On a light wallet, the due part of an inherited debt. It has no proof of that either, so she is in arrears until she pays it.
+    InheritedDue,
 }
 
 /// The agency's payments for one account, by purpose and payee.
@@ -122,9 +130,15 @@ impl Liability {
         Self { send, to, face, kind: LiabilityKind::Short, due: 0, optional: 0, signed: 0 }
     }
 
+    /// Whether it is a lost send of her own that she may yet discharge.
+    pub fn may_be_retried(&self) -> bool {
+        matches!(self.kind, LiabilityKind::Lost | LiabilityKind::UnsignedLost)
+    }
+
     /// Whether its optional part is owed only if the owner says so.
     pub fn is_question(&self) -> bool {
-        self.optional > 0 && matches!(self.kind, LiabilityKind::Lost | LiabilityKind::InheritedLost)
+        use LiabilityKind::{InheritedLost, Lost, UnsignedLost};
+        self.optional > 0 && matches!(self.kind, Lost | InheritedLost | UnsignedLost)
     }
 
     /// The cents that are owed whatever the owner says.
@@ -181,8 +195,9 @@ impl<'a, S: BlockStore> Debts<'a, S> {
     /// The part of [`Debts::lost`] that is owed even if all that may be retries are. A closed account can sign no discharge,
     /// so only this is paid for it without a person's decision.
     pub fn surely_lost(&self, account: Acct) -> Vec<Debt> {
-        let (mut debts, mut orders) = (self.lost(account), self.paid_orders(account));
-        for loser in self.book(account).lost.iter().filter(|loser| self.repaid(loser.send.at) > 0) {
+        let (mut debts, (mut orders, declared)) = (self.lost(account), self.orders_and_declarations(account));
+        declared.add_payees_to(&mut orders);
+        for loser in self.book(account).lost.iter().filter(|loser| loser.is_upheld || self.repaid(loser.send.at) > 0) {
             orders.presume_repaid(&self.lattice.id(loser.send.at));
         }
         debts.retain(|debt| !orders.presume_retried(&self.lattice.id(debt.send)));
@@ -243,9 +258,10 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         self.book(self.lattice.fields(send).account).repaid(send)
     }
 
-    /// Whether a send has lost, and another bears its order.
+    /// Whether a send has lost, and another bears its order or it is waived.
     pub fn is_discharged(&self, send: Ref) -> bool {
-        self.book(self.lattice.fields(send).account).loser(send).is_some_and(|loser| loser.discharged_for.is_some())
+        let book = self.book(self.lattice.fields(send).account);
+        book.loser(send).is_some_and(|loser| loser.discharged_for.is_some() || loser.is_waived)
     }
 
     /// How far a send has been made good. All is zero unless it is rejected.
@@ -261,6 +277,9 @@ impl<'a, S: BlockStore> Debts<'a, S> {
 
     fn owing_for(&self, send: sends::Send) -> Owing {
         let (book, missing) = (self.book(send.account), self.missing(&send));
+        if self.is_waived(send.at) {
+            return Owing { owed: 0, due: 0, repaid: missing };
+        }
         let own = book.owed_for(&send);
         let bounced = self.bounced_for(&send);
         let owed = total([own, bounced, self.unpaid_forfeit(&book, &send)]).min(missing);
@@ -286,8 +305,16 @@ impl<'a, S: BlockStore> Debts<'a, S> {
             let signed = self.book(self.lattice.fields(most.send).account).repaid_by(account, most.send);
             liabilities.push(Liability { send, to, face: most.face, kind, due, optional: most.cents - due, signed });
         };
-        for loser in book.lost.iter().filter(|loser| loser.unrepaid > 0 && !loser.send.has_name()) {
-            add(LiabilityKind::Lost, loser.send.debt(loser.unrepaid), loser.owed());
+        let signed_losers = OnceCell::new();
+        for loser in book.lost.iter().filter(|loser| loser.unrepaid > 0 && !loser.is_waived && !loser.send.has_name()) {
+            let debt = loser.send.debt(loser.unrepaid);
+            if loser.is_upheld {
+                add(LiabilityKind::Upheld, debt, debt.cents);
+            } else if signed_losers.get_or_init(|| signed_losers_of(self.lattice, account)).contains(&debt.send) {
+                add(LiabilityKind::Lost, debt, loser.owed());
+            } else if loser.owed() > 0 {
+                add(LiabilityKind::UnsignedLost, debt, 0);
+            }
         }
         let due = self.due_short(account).into_iter().chain(inherited);
         let due = BTreeMap::from_iter(due.map(|debt| (debt.send, debt.cents)));
@@ -339,6 +366,18 @@ impl<'a, S: BlockStore> Debts<'a, S> {
         }
         self.settled.get_or_init(|| Box::new(Self { most_losers: self.most_losers, ..Self::settled(self.lattice) }))
     }
+}
+
+/// An account's losers that are under its own signature. One that only a checkpoint names may have been forged with the ledger's key.
+pub fn signed_losers_of(lattice: &Lattice<impl BlockStore>, account: Acct) -> BTreeSet<Ref> {
+    let mut signed = BTreeSet::new();
+    for at in lattice.others(account).rev() {
+        if signed.contains(&at) || lattice.stored_proof(at).is_some() {
+            signed.insert(at);
+            signed.extend(lattice.prev(at, &lattice.record(at)));
+        }
+    }
+    signed
 }
 
 /// The first `most` cents of some debts.

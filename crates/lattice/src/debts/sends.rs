@@ -58,7 +58,8 @@ pub fn is_forfeit_payout(purpose: &Purpose) -> bool {
 pub(crate) fn debtor_prefix(purpose: &Purpose) -> Option<u64> {
     match purpose {
         Purpose::Repays { send, .. } => Some(send.account.prefix()),
-        Purpose::Discharges(_) | Purpose::Waives(_) | Purpose::Refunds(_) | Purpose::Returns(_) => None,
+        Purpose::Discharges(_) | Purpose::Waives(_) | Purpose::Upholds(_) => None,
+        Purpose::Refunds(_) | Purpose::Returns(_) => None,
         Purpose::Name(name) => {
             let rest = name.0.strip_prefix(&FORFEIT_TAG).or(name.0.strip_prefix(&REIMBURSEMENT_TAG))?;
             Some(u64::from_be_bytes(*rest.first_chunk()?))

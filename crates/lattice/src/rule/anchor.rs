@@ -173,6 +173,7 @@ impl<S: BlockStore> Lattice<S> {
                 if outcome.moved < amount.cents() {
                     self.add_short_send(account, record.seq, amount.cents() - outcome.moved);
                 }
+                self.index_declaration(at, &record);
                 self.set_final(at, &record);
             }
             LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => {

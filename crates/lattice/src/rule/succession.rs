@@ -1,5 +1,5 @@
 //! What the lattice keeps for [debts](crate::debts): who is whose heir, what the agency has paid for an account, what
-//! payees have waived, and the write-off.
+//! others have declared of its lost sends, and the write-off.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use crate::debts::{WriteOff, debtor_prefix};
-use crate::{Acct, Address, BlockId, BlockStore, LocalBody, Purpose, Record, Ref};
+use crate::{Acct, Address, BlockStore, LocalBody, Record, Ref};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Succession {
@@ -17,8 +17,8 @@ pub(super) struct Succession {
     closes: BTreeSet<(Acct, Acct)>,
     /// The agency's repayments and payouts of forfeits, each after the address prefix of the account that it pays for.
     agency_payments: BTreeSet<(u64, Ref)>,
-    /// Every waiver, after the address prefix of the account whose send it waives.
-    waivers: BTreeSet<(u64, Ref)>,
+    /// By the address prefix of a lost send's payer, what others have declared of it, each after its signer and sequence number.
+    declarations: BTreeMap<u64, BTreeSet<(Acct, u32, Ref)>>,
     /// The accounts whose `open` was anchored after their registrar's `close`, or beyond its quota.
     void_vouchers: BTreeSet<Acct>,
     beyond_quota: BTreeSet<Acct>,
@@ -38,13 +38,26 @@ impl<S: BlockStore> Lattice<S> {
         with_prefix(&self.succession.agency_payments, self.address(account).prefix())
     }
 
-    /// The waivers, winning or not and whoever signed them, that name a send of this account, each with that send's id.
-    pub fn waivers_for(&self, account: Acct) -> impl Iterator<Item = (Ref, BlockId)> {
-        let address = self.address(account);
-        with_prefix(&self.succession.waivers, address.prefix()).filter_map(move |at| match self.purpose(at) {
-            Some(Purpose::Waives(loser)) if loser.account == address => Some((at, loser)),
-            _ => None,
-        })
+    /// The anchored discharges, waivers and rulings of one signer that may name a send of another account, oldest first.
+    pub(crate) fn declarations_about(&self, debtor: Acct, signer: Acct) -> impl Iterator<Item = Ref> {
+        let about = self.succession.declarations.get(&self.address(debtor).prefix()).into_iter();
+        about.flat_map(move |all| all.range((signer, 0, Ref(0))..=(signer, u32::MAX, Ref(u32::MAX)))).map(|it| it.2)
+    }
+
+    /// How many of those all signers have made. Each may change what the account owes.
+    pub fn declaration_count(&self, debtor: Acct) -> u32 {
+        self.succession.declarations.get(&self.address(debtor).prefix()).map_or(0, |all| all.len() as u32)
+    }
+
+    /// Notes a send that is being anchored.
+    pub(super) fn index_declaration(&mut self, at: Ref, record: &Record) {
+        if matches!(record.body, LocalBody::Send { to, .. } if to == record.account)
+            && let Some(loser) = self.purpose(at).and_then(|purpose| purpose.declared_loser())
+            && loser.account != self.address(record.account)
+        {
+            let about = self.succession.declarations.entry(loser.account.prefix()).or_default();
+            about.insert((record.account, record.seq, at));
+        }
     }
 
     /// The accounts that a registrar's key has enrolled, and that reached the ledger only after that key was closed or had used up its quota. A voucher has no
@@ -135,10 +148,6 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn index_succession(&mut self, at: Ref, record: &Record) {
         if let LocalBody::Close { heir } = record.body {
             self.succession.closes.insert((heir, record.account));
-        } else if matches!(record.body, LocalBody::Send { to, .. } if to == record.account)
-            && let Some(Purpose::Waives(loser)) = self.purpose(at)
-        {
-            self.succession.waivers.insert((loser.account.prefix(), at));
         } else if self.succession.agency == Some(record.account)
             && let Some(prefix) = self.purpose(at).as_ref().and_then(debtor_prefix)
         {

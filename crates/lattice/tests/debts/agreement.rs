@@ -50,7 +50,13 @@ impl Economy {
             "open" => self.open(account).body,
             "mint" => mint(cents.parse().unwrap()),
             "send" if words[6] == "discharges" => {
-                Body::discharge(Discharge { loser: self.id(words[7]), retry: words[8].parse().unwrap() })
+                let loser = self.id(words[7]);
+                let purpose = match words[8] {
+                    "waived" => Purpose::Waives(loser),
+                    "upheld" => Purpose::Upholds(loser),
+                    retry => Purpose::Discharges(Discharge { loser, retry: retry.parse().unwrap() }),
+                };
+                Body::declaration(self.open(account).account, purpose)
             }
             "send" => Body::Send {
                 to: self.open(to).account,

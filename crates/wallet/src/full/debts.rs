@@ -4,21 +4,16 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_lattice::debts::lost::PaidOrders;
-use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS};
-use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
+use kestrel_lattice::debts::{Debts, Liability, MOST_LOSERS};
+use kestrel_lattice::{Acct, BlockStore, Lattice};
 
 use crate::Liabilities;
 
 /// See [`crate::View::liabilities`].
 pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, owner: Acct) -> Liabilities {
     let mut list = debts.liabilities(owner);
-    let is_lost = |debt: &Liability| debt.kind == LiabilityKind::Lost;
-    let mut orders = PaidOrders::default();
-    if list.iter().any(is_lost) {
-        orders = debts.paid_orders(owner);
-        let signed = signed_losers(lattice, owner);
-        list.retain(|debt| !is_lost(debt) || lattice.find(&debt.send).is_some_and(|at| signed.contains(&at)));
-    }
+    let orders =
+        if list.iter().any(Liability::may_be_retried) { debts.paid_orders(owner) } else { PaidOrders::default() };
     let listed = BTreeSet::from_iter(list.iter().map(|debt| debt.send));
     for debt in debts.unsettled_short(owner) {
         let send = lattice.id(debt.send);
@@ -34,6 +29,7 @@ pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
     let mut state = DefaultHasher::new();
     let losers = lattice.losers_of(owner).min(MOST_LOSERS + 1);
     (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_offs_set()).hash(&mut state);
+    lattice.declaration_count(owner).hash(&mut state);
     let is_agency = lattice.address(owner) == lattice.network().agency_address();
     let is_heir = !is_agency && lattice.closed_to(owner).next().is_some();
     if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {
@@ -46,16 +42,4 @@ pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
         lattice.revisions().hash(&mut state);
     }
     state.finish()
-}
-
-/// Her losers that are under her own signature. One that only a checkpoint names may have been forged with the ledger's key.
-fn signed_losers(lattice: &Lattice<impl BlockStore>, owner: Acct) -> BTreeSet<Ref> {
-    let mut signed = BTreeSet::new();
-    for at in lattice.others(owner).rev() {
-        if signed.contains(&at) || lattice.stored_proof(at).is_some() {
-            signed.insert(at);
-            signed.extend(lattice.prev(at, &lattice.record(at)));
-        }
-    }
-    signed
 }

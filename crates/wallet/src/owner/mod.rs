@@ -4,6 +4,7 @@ mod advising;
 mod authorship;
 mod batching;
 mod chain;
+mod declaring;
 mod incomes;
 mod named;
 mod neighbours;
@@ -47,6 +48,7 @@ pub struct Owner {
     orders: Orders,
     sales: Sales,
     retries: Retries,
+    declared: declaring::Declared,
     comparison: Comparison,
     claims: Claims,
     own_claims: OwnClaims,
@@ -105,6 +107,7 @@ impl Owner {
             orders: Orders::default(),
             sales: Sales::default(),
             retries: Retries::default(),
+            declared: declaring::Declared::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
             own_claims: OwnClaims::default(),
@@ -192,6 +195,7 @@ impl Owner {
                     _ => {}
                 }
                 self.sales.note_signed(id);
+                self.declared.note_signed(id, &block.body);
                 self.last_logged = Some(id);
                 self.authorship.note_logged(id, block.prev_id());
                 self.comparison.note_signed();

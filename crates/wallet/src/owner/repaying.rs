@@ -30,7 +30,6 @@ pub(super) struct OwnDebts {
     pub declined: BTreeSet<BlockId>,
     /// See [`Owner::note_unpaid_sales`].
     unpaid_sales: BTreeMap<BlockId, u64>,
-    retried_incomes: BTreeSet<BlockId>,
 }
 
 impl OwnDebts {
@@ -80,28 +79,25 @@ impl Owner {
         short.filter(|debt| (debt.to, debt.face) == (order.to, order.amount)).map(|debt| debt.send).max()
     }
 
-    /// Tells her which discharged payments to her have had no retry, and the cents that each lacks, and which others have been
-    /// `retried`. Says whether that is news, in which case [`Owner::review_history`] is due.
-    pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>, retried: BTreeSet<BlockId>) -> bool {
-        if sales == self.debts.unpaid_sales && retried == self.debts.retried_incomes {
+    /// Tells her which discharged payments to her have had no retry, and the cents that each lacks.
+    /// Says whether that is news, in which case [`Owner::review_history`] is due.
+    pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>) -> bool {
+        if sales == self.debts.unpaid_sales {
             return false;
         }
-        (self.debts.unpaid_sales, self.debts.retried_incomes) = (sales, retried);
+        self.debts.unpaid_sales = sales;
         self.history.reopen_repaid();
         true
     }
 
-    /// Whether she has been told that this one was retried.
-    pub fn is_retried_income(&self, send: &BlockId) -> bool {
-        self.debts.retried_incomes.contains(send)
+    /// Whether this is one of those.
+    pub fn is_unpaid_sale(&self, send: &BlockId) -> bool {
+        self.debts.unpaid_sales.contains_key(send)
     }
 
     /// How far a rejected send has been made good, by her store and by what she knows of her own sales.
     pub(crate) fn owing(&self, view: &dyn View, send: &BlockId) -> Owing {
         let Owing { owed, due, repaid } = view.owing(send);
-        if self.debts.retried_incomes.contains(send) {
-            return Owing { owed: 0, due: 0, repaid: owed + repaid };
-        }
         let unpaid = self.debts.unpaid_sales.get(send).copied().unwrap_or(0);
         let more = unpaid.saturating_sub(owed).min(repaid);
         Owing { owed: owed + more, due: due + more, repaid: repaid - more }
@@ -165,7 +161,8 @@ impl Owner {
         let money = self.history.money();
         let available = (money.balance - money.provisional).saturating_sub(self.held_back());
         // Once part of a lost send is repaid, the rest is due. And a light heir is in arrears until she has paid what she can.
-        let may_be_part = matches!(debt.kind, LiabilityKind::Lost | LiabilityKind::InheritedShort);
+        let may_be_part =
+            matches!(debt.kind, LiabilityKind::Lost | LiabilityKind::Upheld | LiabilityKind::InheritedDue);
         match Amount::try_from(amount.cents().min(available)) {
             Ok(part) if part == amount || may_be_part => Ok(self.repayment(view, head, debt, part)),
             _ => Err(Refusal::TooLittleFinal { available }),

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::lost::{PaidOrders, Rival, Settled};
 use kestrel_lattice::debts::{Liability, LiabilityKind};
-use kestrel_lattice::{Block, BlockId, Body, Discharge};
+use kestrel_lattice::{BlockId, Discharge, Purpose};
 
 use super::Owner;
 use super::tally::{self, Evidence, Finding, Likeness};
-use crate::claims::is_claimable;
 use crate::note::{RequestName, Sale};
 use crate::order_tag::{OrderIdentity, OrderTag};
 use crate::{Liabilities, LogEntry, View};
@@ -113,21 +112,13 @@ impl Owner {
         self.learn(send, OrderIdentity::new(&self.key, None, Some(request)));
     }
 
-    /// Proposes to take back the cent of a discharge that she has just signed, so that her balance does not dip.
-    pub fn reclaim_discharge(&self, view: &dyn View, send: BlockId) -> Option<LogEntry> {
-        if is_claimable(view, &send) { self.receive(view, self.ready_head(view).ok()?, send) } else { None }
-    }
-
-    /// Proposes the next discharge that the last review has called for.
-    pub fn discharge_next(&mut self, view: &dyn View) -> Option<LogEntry> {
-        if self.retries.review.unsigned.is_empty() || view.balance().has_waiting_send {
-            return None;
-        }
-        let head = self.ready_head(view).ok()?;
-        let body = Body::discharge(self.retries.review.unsigned.pop()?);
+    /// Proposes the next discharge of her own that the last review has called for.
+    pub(super) fn discharge_next(&mut self, view: &dyn View) -> Option<LogEntry> {
+        let entry = self.declare(view, Purpose::Discharges(*self.retries.review.unsigned.last()?)).ok()?;
         // If it is not signed after all, the next review finds it again.
+        self.retries.review.unsigned.pop();
         self.debts.invalidate();
-        Some(self.sign(view, Block::after(&head, body), None, None))
+        Some(entry)
     }
 
     fn learn(&mut self, send: BlockId, order: OrderIdentity) {
@@ -140,7 +131,7 @@ impl Owner {
     /// Leaves a lost send due only if it is known that nothing has paid its order.
     pub(super) fn review_retries(&self, Liabilities { list, orders, .. }: &mut Liabilities) -> Review {
         let (mut review, mut by_price) = (Review::default(), BTreeMap::<_, Vec<_>>::new());
-        for debt in list.iter_mut().filter(|debt| debt.kind == LiabilityKind::Lost && debt.signed == 0) {
+        for debt in list.iter_mut().filter(|debt| debt.may_be_retried() && debt.signed == 0) {
             by_price.entry((debt.to, debt.face)).or_default().push(debt);
         }
         for debts in by_price.into_values() {
@@ -163,9 +154,13 @@ impl Owner {
         for (debt, finding) in debts.into_iter().zip(findings.losers) {
             let cents = debt.due + debt.optional;
             if finding == Finding::Unpaid {
-                (debt.due, debt.optional) = (cents, 0);
+                if debt.kind == LiabilityKind::Lost {
+                    (debt.due, debt.optional) = (cents, 0);
+                }
                 continue;
             }
+            // A "Yes" to how many purchases she made also says that an unsigned loser was hers.
+            debt.kind = LiabilityKind::Lost;
             if let Finding::ToDischarge(discharge) = finding {
                 review.unsigned.push(discharge);
             }

@@ -91,7 +91,7 @@ impl World {
                 let device = &mut world.hosts[host].process().device;
                 let is_asked = |debt: &&Liability| match debt.kind {
                     LiabilityKind::Lost => debt.is_question(),
-                    kind => needs_tap && kind == LiabilityKind::InheritedShort,
+                    kind => needs_tap && kind == LiabilityKind::InheritedDue,
                 };
                 let debt = device.owner().and_then(|owner| owner.debts().find(is_asked).copied());
                 let Some((debt, head)) = debt.zip(device.view().and_then(|view| view.head())) else { return Ok(()) };
@@ -171,7 +171,7 @@ pub(super) fn priced(block: &Block) -> Option<(Price, u64)> {
     let Body::Send { to, amount, .. } = block.body else { return None };
     let face = match block.body.purpose() {
         Some(Purpose::Repays { face, .. }) => face,
-        Some(Purpose::Discharges(_) | Purpose::Waives(_)) => return None,
+        Some(purpose) if purpose.declared_loser().is_some() => return None,
         Some(purpose) if is_forfeit_payout(&purpose) => return None,
         _ => amount,
     };

@@ -35,6 +35,10 @@ pub enum DebtRecord {
     Owing(BlockId, Owing),
     /// This send of the owner's is a discharge. The record comes before the send's entry.
     Discharges(BlockId, Discharge),
+    /// The same for a waiver or a ruling.
+    Declares(BlockId),
+    /// The last statement's [`Statement::waived`].
+    Waived(Vec<BlockId>),
 }
 
 pub(super) struct KnownDebts {
@@ -43,6 +47,10 @@ pub(super) struct KnownDebts {
     repayments: BTreeMap<BlockId, Repayment>,
     /// See [`DebtRecord::Discharges`].
     discharges: BTreeMap<BlockId, Discharge>,
+    /// See [`DebtRecord::Declares`].
+    declarations: BTreeSet<BlockId>,
+    /// See [`DebtRecord::Waived`].
+    waived: Vec<BlockId>,
     /// See [`DebtRecord::Loser`].
     losers: BTreeMap<BlockId, BlockId>,
     /// The same for the sends in her wallet log that may yet turn out to have lost.
@@ -74,6 +82,8 @@ impl KnownDebts {
             owner,
             repayments,
             discharges: BTreeMap::new(),
+            declarations: BTreeSet::new(),
+            waived: Vec::new(),
             losers,
             logged_sends,
             logged_ends,
@@ -91,8 +101,8 @@ impl KnownDebts {
         self.repayments.get(send).copied()
     }
 
-    pub fn is_discharge(&self, send: &BlockId) -> bool {
-        self.discharges.contains_key(send)
+    pub fn is_declaration(&self, send: &BlockId) -> bool {
+        self.discharges.contains_key(send) || self.declarations.contains(send)
     }
 
     /// The sends that the owner has signed, and that have been seen to lose. A provisional one may have won since.
@@ -100,14 +110,14 @@ impl KnownDebts {
         self.losers.keys().copied()
     }
 
-    /// Takes note of an authentic block. Returns a record if it is a repayment or a discharge that is news.
+    /// Takes note of an authentic block. Returns a record if it is a repayment or a declaration that is news.
     pub fn note_block(&mut self, id: BlockId, body: &Body) -> Option<Record> {
         let Body::Send { to, .. } = body else { return None };
-        if let Some(Purpose::Discharges(discharge)) = body.purpose()
-            && id.account == self.owner
-            && !self.is_discharge(&id)
-        {
-            return Some(self.apply(DebtRecord::Discharges(id, discharge)));
+        if body.is_declaration() && id.account == self.owner && !self.is_declaration(&id) {
+            return Some(self.apply(match body.purpose() {
+                Some(Purpose::Discharges(discharge)) => DebtRecord::Discharges(id, discharge),
+                _ => DebtRecord::Declares(id),
+            }));
         }
         let repays = Repayment::of(body.purpose())?;
         if id.account != self.owner && *to != self.owner || self.repays(&id) == Some(repays) {
@@ -125,11 +135,8 @@ impl KnownDebts {
             self.repayments.extend(incomes.filter_map(|item| Some((item.send, Repayment::of(item.repays)?))));
         }
         let runs = evidence.runs().iter().map(|run| run.run());
-        for run in runs.filter(|run| {
-            run.bodies
-                .iter()
-                .any(|body| matches!(body.purpose(), Some(Purpose::Repays { .. } | Purpose::Discharges(_))))
-        }) {
+        let concerns_debts = |body: &Body| body.is_declaration() || Repayment::of(body.purpose()).is_some();
+        for run in runs.filter(|run| run.bodies.iter().any(concerns_debts)) {
             for (id, block) in run.blocks(held.network()).filter(|(id, _)| held.holds(id)) {
                 self.note_block(id, &block.body);
             }
@@ -206,6 +213,10 @@ impl KnownDebts {
             return Vec::new();
         }
         let mut records = self.hear_made_good(payments, &mut statement);
+        let waived = std::mem::take(&mut statement.waived);
+        if waived != self.waived {
+            records.push(self.apply(DebtRecord::Waived(waived)));
+        }
         if *statement != self.statement.1 {
             records.push(self.apply(DebtRecord::Statement(root, statement)));
         }
@@ -214,7 +225,8 @@ impl KnownDebts {
 
     /// The digest for a query to name. After a start with a stored statement it matches no other, not even an empty one.
     pub fn statement_digest(&self) -> Option<[u8; 8]> {
-        self.heard.unwrap_or_else(|| if self.statement.1 == Statement::default() { None } else { Some([0; 8]) })
+        let is_empty = || self.statement.1 == Statement::default() && self.waived.is_empty();
+        self.heard.unwrap_or_else(|| if is_empty() { None } else { Some([0; 8]) })
     }
 
     /// A new ledger key has voided leaves, so that what had lost for good may not have.
@@ -227,6 +239,8 @@ impl KnownDebts {
         match &record {
             DebtRecord::Repays(send, repays) => _ = self.repayments.insert(*send, *repays),
             DebtRecord::Discharges(send, discharge) => _ = self.discharges.insert(*send, *discharge),
+            DebtRecord::Declares(send) => _ = self.declarations.insert(*send),
+            DebtRecord::Waived(sends) => self.waived.clone_from(sends),
             DebtRecord::Loser(send, after) => _ = self.losers.insert(*send, *after),
             DebtRecord::BranchRead(tip) => _ = self.read_branches.insert(*tip),
             DebtRecord::Owing(send, owing) => _ = self.stated.insert(*send, *owing),
@@ -244,6 +258,10 @@ impl KnownDebts {
         self.stated.retain(|send, _| payments.get(send).is_some());
         let mut records = Vec::from_iter(self.repayments.iter().map(|(send, it)| DebtRecord::Repays(*send, *it)));
         records.extend(self.discharges.iter().map(|(send, it)| DebtRecord::Discharges(*send, *it)));
+        records.extend(self.declarations.iter().copied().map(DebtRecord::Declares));
+        if !self.waived.is_empty() {
+            records.push(DebtRecord::Waived(self.waived.clone()));
+        }
         records.extend(self.losers.iter().map(|(send, after)| DebtRecord::Loser(*send, *after)));
         records.extend(self.read_branches.iter().copied().map(DebtRecord::BranchRead));
         records.extend(self.stated.iter().map(|(send, owing)| DebtRecord::Owing(*send, *owing)));

@@ -57,15 +57,17 @@ impl<'a> DebtSums<'a> {
             let most = match stated.kind {
                 LiabilityKind::Short => self.final_shortfall(stated),
                 LiabilityKind::InheritedShort | LiabilityKind::InheritedLost => stated.face.cents(),
-                LiabilityKind::Lost => 0,
+                LiabilityKind::UnsignedLost if self.may_be_unsigned_loser(stated) => stated.face.cents(),
+                _ => 0,
             };
             let unsigned = |cents: u64| stated.signed.saturating_add(cents).min(most).saturating_sub(signed);
             // One tap pays all that is listed, so an heir is offered no more than she has inherited while any of that is due.
             let is_due_from_heir = stated.kind == LiabilityKind::InheritedShort && stated.due > 0;
             let owed = unsigned(if is_due_from_heir { stated.due } else { stated.due.saturating_add(stated.optional) });
-            // Nothing here proves that an inherited debt exists, so only the owner's word pays one.
+            // Nothing here proves that an inherited or unsigned debt exists, so only the owner's word pays one.
             let due = if stated.kind == LiabilityKind::Short { unsigned(stated.due) } else { 0 };
-            list.push(Liability { due, optional: owed - due, signed, ..*stated });
+            let kind = if is_due_from_heir { LiabilityKind::InheritedDue } else { stated.kind };
+            list.push(Liability { kind, due, optional: owed - due, signed, ..*stated });
             held_back = held_back.saturating_sub(signed.saturating_sub(stated.signed));
         }
         list.retain(|debt| debt.due + debt.optional > 0);
@@ -108,7 +110,8 @@ impl<'a> DebtSums<'a> {
         let delivered = self.delivered.get(&send.id).copied().unwrap_or(0);
         if let Some(debt) = self.lost.get(&send.id) {
             let bearer = self.orders.discharged_for(&send.id).map_or(send.id, |rival| rival.send);
-            let owed = debt.due.saturating_add(self.bounced_for(&bearer)).min(missing);
+            let owed = debt.owed().saturating_add(self.bounced_for(&bearer)).min(missing);
+            let owed = if self.known.waived.contains(&send.id) { 0 } else { owed };
             return Owing { owed, due: owed, repaid: missing - owed };
         }
         let claim = self.payments.get(&send.id).and_then(|entry| entry.claim);
@@ -214,10 +217,30 @@ impl<'a> DebtSums<'a> {
     }
 
     fn paid_orders(&self, losers: &[(Listed, After)]) -> PaidOrders {
-        let Some(fork) = lost::first_fork(losers) else { return PaidOrders::default() };
+        let mut losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.sent(send), *after)));
+        losers.extend(self.unsigned_losers());
+        let Some(fork) = lost::first_fork(&losers) else { return PaidOrders::default() };
         let winners = Vec::from_iter(self.winners_from(fork).map(|send| self.sent(&send)));
-        let losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.sent(send), *after)));
         PaidOrders::new(&losers, &winners, |named| self.listed(named).is_none_or(|send| send.has_lost()))
+    }
+
+    /// Whether her own blocks leave room for a loser that a node holds with no signature.
+    fn may_be_unsigned_loser(&self, stated: &Liability) -> bool {
+        let is_as_stated = |send: Listed| send.has_lost() && send.price == (stated.to, stated.face);
+        stated.send.account == self.known.owner
+            && !self.known.losers.contains_key(&stated.send)
+            && self.listed(&stated.send).is_none_or(is_as_stated)
+    }
+
+    /// Those that the statement lists, each after the latest fork that it can follow, so that she can discharge a retried one.
+    fn unsigned_losers(&self) -> impl Iterator<Item = (Sent, After)> {
+        let statement = &self.known.statement.1;
+        let unsigned = statement.liabilities.iter().filter(|debt| debt.kind == LiabilityKind::UnsignedLost);
+        unsigned.filter(|debt| self.may_be_unsigned_loser(debt)).map(|&Liability { send, to, face, .. }| {
+            let branches = statement.lost_branches.iter().filter(|it| (it.fork..=it.tip.seq).contains(&send.seq));
+            let fork = branches.map(|branch| branch.fork).max().unwrap_or(send.seq);
+            (Sent { id: send, to, amount: face, purpose: None }, After::Fork(fork))
+        })
     }
 
     fn sent(&self, &Listed { id, price: (to, face), amount, repays, .. }: &Listed) -> Sent {
@@ -227,9 +250,15 @@ impl<'a> DebtSums<'a> {
 
     fn lost_liability(&self, send: &Listed) -> Liability {
         let ((to, face), signed) = (send.price, self.signed_by(self.known.owner, &send.id));
-        let unrepaid = self.missing(send).saturating_sub(signed);
-        let due = if self.orders.discharged_for(&send.id).is_some() { 0 } else { unrepaid };
-        Liability { send: send.id, to, face, kind: LiabilityKind::Lost, due, optional: unrepaid - due, signed }
+        let unrepaid = if self.known.waived.contains(&send.id) { 0 } else { self.missing(send).saturating_sub(signed) };
+        let is_upheld = |stated: &Liability| stated.send == send.id && stated.kind == LiabilityKind::Upheld;
+        let (kind, due) = match self.orders.discharged_for(&send.id) {
+            // Only a node says that the agency has overruled her discharge, so her word pays it.
+            _ if signed == 0 && self.known.statement.1.liabilities.iter().any(is_upheld) => (LiabilityKind::Upheld, 0),
+            Some(_) => (LiabilityKind::Lost, 0),
+            None => (LiabilityKind::Lost, unrepaid),
+        };
+        Liability { send: send.id, to, face, kind, due, optional: unrepaid - due, signed }
     }
 }
 
