@@ -88,9 +88,10 @@ def closed_wallet_accepts_a_payment_that_it_cannot_check(binary: Path, trigger: 
 
 
 @case
-def light_wallet_never_repays_a_voided_send_of_its_other_phone(binary: Path, trigger: bool) -> tuple[bool, str]:
+def light_wallet_denies_a_voided_send_of_its_other_phone(binary: Path, trigger: bool) -> tuple[bool, str]:
     """Two phones with one key each make a final payment, and a new ledger key voids the second. The first phone then
-    starts beside the gateway that took the voided send, or with the trigger beside another."""
+    starts beside the gateway that took the voided send, and repays it unasked. With the trigger it starts beside
+    another, which lacks the signature. It must then ask its owner, and repay at her word."""
     with notarised(binary, "s-G s-G2 b-G s'-G2 A-G2", off="s'") as mesh:
         phone, twin, other, agency, gateway, ledger = mesh["s s' b A G L"]
         mesh.cut("s-G2")
@@ -112,6 +113,11 @@ def light_wallet_never_repays_a_voided_send_of_its_other_phone(binary: Path, tri
         follow_new_key(mesh, gateway, other, agency)
         pay_finally(other, gateway, 1)
         phone.start()
+        if trigger:
+            debts = poll(lambda: phone.call("debts"), seconds=60) or []
+            if [(it["id"], it["kind"], it["optional"]) for it in debts] != [(voided[0], "unsigned-lost", 3000)]:
+                return False, f"it lists {debts}, and is in {standing(phone)}"
+            poll(lambda: phone.ask(f"debts/{voided[0]}/pay", {})[0] == 200, seconds=60)
         repaid = poll(lambda: ledger.payment(voided[0]).get("repaid"), bool, 60)
         return repaid == 3000, f"it has repaid {repaid}, owes {phone.money().get('owed')}, and is in {standing(phone)}"
 

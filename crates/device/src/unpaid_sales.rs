@@ -117,19 +117,18 @@ impl<D: Disk> Device<D> {
         }
         drop(view);
         self.notes.hand_back(evidence);
-        let retried = self.retried_among(pairs);
-        let Some(account) = &mut self.account else { return false };
-        let is_news = account.owner.note_unpaid_sales(sales);
-        self.sleep.has_news |= account.owner.note_retried_incomes(retried) || is_news;
+        self.discharge_retried_incomes(pairs);
+        let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales));
+        self.sleep.has_news |= is_news;
         is_news
     }
 
-    /// What the owner can show the agency, if this payment to her is discharged and its sale is unpaid.
+    /// What the owner can show the agency of a lost payment to her, if she holds that its sale is unpaid.
     /// Call it straight after [`Device::review_history`] has said that no work is left.
     pub fn contest(&self, loser: &BlockId) -> Option<Contest> {
-        let (owner, view) = (self.owner().filter(|owner| owner.is_unpaid_sale(loser))?, self.role.view());
-        let mut sends =
-            self.incomes_like_lost_sales(owner, &*view).remove(&(loser.account, view.payment(loser)?.amount))?;
+        let (owner, view) = (self.owner()?, self.role.view());
+        let terms = (loser.account, owner.lost_income(&*view, loser)?.amount);
+        let mut sends = self.incomes_like_lost_sales(owner, &*view).remove(&terms).unwrap_or_default();
         // Those that follow the fork matter, and they are the nearest to the loser.
         sends.sort_by_key(|send| (send.id != *loser, send.id.seq < loser.seq, send.id.seq.abs_diff(loser.seq)));
         let notes = sends.iter().filter_map(|send| self.notes.signed(&send.id)).take(Contest::MOST_NOTES);

@@ -510,8 +510,8 @@ fn a_payees_tap_ends_a_loss_though_its_payer_and_its_witness_stay_away() {
             let is_wanted = |row: &&Row| row.cents == PRICE && has_lost == (row.state.status.verdict == Verdict::Lost);
             listed.iter().find(is_wanted).unwrap().id
         });
-        assert_eq!(mesh[STALL].waive(&retry), Err(Refusal::NothingToWaive));
-        assert_eq!(mesh[SUPPLIER].waive(&lost), Err(Refusal::NothingToWaive));
+        assert_eq!(mesh[STALL].waive(&retry), Err(Refusal::NoLostIncome));
+        assert_eq!(mesh[SUPPLIER].waive(&lost), Err(Refusal::NoLostIncome));
         for _ in 0..2 {
             mesh[STALL].waive(&lost).unwrap();
         }
@@ -567,11 +567,11 @@ fn a_waiver_that_its_signers_own_fork_rejects_is_signed_again() {
         mesh[STALL].waive(&lost).unwrap();
         mesh.wait(1);
         let with_waiver = mesh.backup(STALL);
-        for disk in [twin, with_waiver] {
+        for (disk, cents) in [(twin, 5), (with_waiver, 6)] {
             assert_eq!(arrears(&mesh, PAYER), PRICE);
             mesh.start_from(STALL, disk);
             mesh.join(GATEWAY, STALL);
-            pay_for_good(&mut mesh, STALL, GATEWAY, 5);
+            pay_for_good(&mut mesh, STALL, GATEWAY, cents);
             mesh.wait(30);
         }
         assert_eq!(arrears(&mesh, PAYER), 0, "{kinds}");
@@ -846,7 +846,8 @@ fn a_payer_who_falsely_discharges_one_of_two_sales_is_in_arrears_once_the_agency
         assert_eq!(contest.judge(mesh[AGENCY].lattice()).unwrap().state, DebtState::Upheld);
         assert_eq!(arrears(&mesh, PAYER), PRICE, "the payer is not flagged");
         assert_eq!(mesh[SUPPLIER].flag(&lost.account), Some(Flag::Arrears), "{kinds}");
-        assert_eq!((owing(&mut mesh, STALL, &lost).owed, mesh[STALL].contest(&lost)), (PRICE, None), "{kinds}");
+        assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE, "{kinds}");
+        assert!(!mesh[STALL].owner().unwrap().is_unpaid_sale(&lost), "the blocks now show the debt");
 
         mesh.join(GATEWAY, PAYER);
         mesh.wait(60);
@@ -863,7 +864,7 @@ fn notes_prove_nothing_against_a_true_retry_or_unless_the_payer_has_signed_them(
     let mut mesh = Mesh::new("LGFFF");
     let lost = sell_on_both_branches(&mut mesh, "rice");
     let retry = rows(&mut mesh, STALL).into_iter().find(|row| row.cents == PRICE && row.id != lost).unwrap().id;
-    assert_eq!(mesh[STALL].contest(&lost), None);
+    assert_eq!(mesh[STALL].contest(&retry), None);
     let note = |signer: usize, send, request: &str| {
         let request = Some(RequestName::of_key(request.as_bytes()));
         let note = Note { send, payee: mesh.address(STALL), request, time: 0, words: Default::default() };

@@ -67,12 +67,12 @@ impl FromStr for EnrolmentText {
     }
 }
 
-fn encode(value: &impl Serialize) -> String {
+pub(crate) fn encode(value: &impl Serialize) -> String {
     let bytes = postcard::to_stdvec(value).expect("plain data always serialises");
     hex::encode([&bytes, &blake3::hash(&bytes).as_bytes()[..CHECK]].concat())
 }
 
-fn decode<T: DeserializeOwned>(text: &str) -> Option<T> {
+pub(crate) fn decode<T: DeserializeOwned>(text: &str) -> Option<T> {
     let bytes = hex::decode(text).ok()?;
     let (bytes, check) = bytes.split_last_chunk::<CHECK>()?;
     blake3::hash(bytes).as_bytes().starts_with(check).then(|| postcard::from_bytes(bytes).ok())?

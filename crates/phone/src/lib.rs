@@ -21,6 +21,7 @@ pub mod atomic_file;
 mod awake;
 mod calls;
 pub mod code;
+pub mod contest;
 mod driver;
 pub mod enrolment;
 mod error;
@@ -57,6 +58,7 @@ pub use kestrel_lattice::{Address, Amount, BlockId, Enrolment, Network, SecretKe
 pub use kestrel_link::{Alarm, Clock, PeerAddress, Radio, RadioId, Socket, SystemClock, Transports};
 pub use kestrel_wallet::history::{Advice, Direction, Stage};
 pub use kestrel_wallet::note::{BadNote, RequestName, Words};
+pub use kestrel_wallet::page::Loss;
 pub use kestrel_wallet::provenance::Origin;
 pub use kestrel_wallet::{Check, Identity, Refusal, SalePaid, Unsaved};
 pub use peers::{PeerError, Peers};

@@ -5,6 +5,7 @@ use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::Flag;
 use kestrel_wallet::history::{Advice, Direction, Stage};
 use kestrel_wallet::note::RequestName;
+use kestrel_wallet::page::Loss;
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Unsaved};
 use serde::{Serialize, Serializer};
@@ -89,6 +90,7 @@ names!(LiabilityKind {
     Upheld => "upheld",
     InheritedDue => "inherited-short",
 });
+names!(Loss { Owed => "owed", Unpaid => "unpaid", Settled => "settled", Waived => "waived" });
 names!(Stage {
     Sending => "sending",
     Saved => "saved",

@@ -8,7 +8,7 @@ use kestrel_proof::Flag;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, History, Stage};
 use kestrel_wallet::note::{Note, RequestName};
-use kestrel_wallet::page::{Limit, Page, Row};
+use kestrel_wallet::page::{Limit, Loss, Page, Row};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Unsaved};
 use serde::Serialize;
@@ -147,6 +147,11 @@ pub struct HistoryEntry {
     pub repaid: u64,
     /// The part of `repaid` that the owner's wallet leaves unclaimed until it is final. It still counts as lost.
     pub repaid_withheld: u64,
+    /// If it is a purchase from the owner that has lost for good: `owed`; `unpaid`, if its payer says that it was retried and the
+    /// till shows otherwise; `settled`; or `waived`, if she has said on this device that nothing is owed.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub loss: Option<Loss>,
     /// Whether this device has seen it flip since it started.
     pub has_flipped: bool,
     /// If it is a repayment, the id of the rejected payment that it makes good. It then buys nothing.
@@ -380,6 +385,7 @@ impl<'a> View<'a> {
             due: state.owing.due,
             repaid: state.owing.repaid,
             repaid_withheld: state.repaid_withheld,
+            loss: self.page.loss(&id, state.owing.owed),
             has_flipped: row.has_flipped,
             repays,
             time: self.time_of(&row),

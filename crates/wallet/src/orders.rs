@@ -119,9 +119,9 @@ pub enum Refusal {
     /// The send has been repaid, is not rejected for good, or is not the owner's to repay.
     #[error("this wallet owes nothing for that payment that it could pay now; nothing was paid")]
     NothingOwed,
-    /// Only a payment to the owner that has lost for good, and is still owed, can be waived.
-    #[error("that is no lost payment for which anything is owed to this wallet; nothing was changed")]
-    NothingToWaive,
+    /// Only a payment to the owner that has lost for good can be waived or contested.
+    #[error("that is no purchase from this wallet's owner that has lost for good; nothing was changed")]
+    NoLostIncome,
 }
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::debts::Liability;
-use kestrel_lattice::{Address, BlockId, Day, Verdict};
+use kestrel_lattice::{Address, BlockId, Day, Purpose, Verdict};
 use kestrel_proof::Flag;
 
 use crate::advice::{Advice, Facts};
@@ -94,6 +94,19 @@ pub struct Row {
     pub lacks_a_sale: bool,
 }
 
+/// How a purchase from the owner stands that has lost for good.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Loss {
+    /// Its payer owes it. She may waive that.
+    Owed,
+    /// Its payer has discharged it, though the till shows that nothing has paid its sale. She may contest that, or waive it.
+    Unpaid,
+    /// Nothing is owed, as far as her wallet can tell. She may still contest that.
+    Settled,
+    /// She has waived it on this disk. That counts once it is final.
+    Waived,
+}
+
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
     pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, unknown_sales: Vec<BlockId>) -> Self {
@@ -152,6 +165,17 @@ impl<'a> Page<'a> {
     /// See [`Owner::paid_alike`].
     pub fn paid_alike(&self, send: &BlockId) -> usize {
         self.owner.paid_alike(send)
+    }
+
+    /// If a payment is a purchase from her that has lost for good, what she can do about it.
+    pub fn loss(&self, send: &BlockId, owed: u64) -> Option<Loss> {
+        self.owner.lost_income(&*self.view, send)?;
+        Some(match owed {
+            _ if self.owner.has_declared(Purpose::Waives(*send)) => Loss::Waived,
+            _ if self.owner.is_unpaid_sale(send) => Loss::Unpaid,
+            0 => Loss::Settled,
+            _ => Loss::Owed,
+        })
     }
 
     /// The number of a payment, if it is in the history.

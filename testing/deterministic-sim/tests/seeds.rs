@@ -70,19 +70,19 @@ fn replay_open(seed: u64, messages: &[&str]) {
     known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
 }
 
-/// A light heir has spent what she inherited, and her wallet pays an inherited debt only whole. So she stays flagged.
+/// Directed: `a_light_heir_who_has_spent_her_inheritance…` in `device/tests/closing.rs`.
 #[test]
 fn a_light_heir_pays_what_she_can_of_an_inherited_debt() {
     for seed in [8420000791, 2305843017633727217] {
-        replay_open(seed, &["solvent owner: Some(Arrears)"]);
+        replay(seed);
     }
 }
 
-/// A full node pays before the closed account's income is final, and a light wallet's owner taps twice within a second.
+/// Directed: `an_heir_owes_nothing_from_an_income…` in `lattice/tests/debts`, and `a_light_heirs_taps…` in `device/tests/closing.rs`.
 #[test]
 fn an_heir_repays_no_more_than_she_has_finally_inherited() {
     for seed in [1152921513026948812, 2305843017633757921] {
-        replay_open(seed, &["and inherited only"]);
+        replay(seed);
     }
 }
 
@@ -95,9 +95,10 @@ fn no_doubt_ends_in_a_step_that_brings_no_message() {
     }
 }
 
+/// Directed: `a_fork_whose_losing_branch_no_full_node_can_hold…` in `device/tests/light/standings.rs`.
 #[test]
 fn a_light_wallet_clears_a_forked_owner_whom_the_ledger_does_not_flag() {
-    replay_open(2305843017633757184, &["solvent owner: Some(Conflict)"]);
+    replay(2305843017633757184);
 }
 
 #[test]
@@ -118,9 +119,10 @@ fn a_lost_payment_that_a_stand_in_has_forgotten_stays_final_in_a_lattice_that_la
     replay_open(8420050997, &["went from lost (final, moving 0) to waiting"]);
 }
 
+/// Directed: the test of this name in `device/tests/debts.rs`.
 #[test]
 fn a_cent_to_herself_is_not_taken_for_the_retry_of_a_discharge() {
-    replay_open(8420108539, &["has lost the key of"]);
+    replay(8420108539);
 }
 
 /// Directed: `a_neighbours_bundle_of_about_the_same_size…` and `a_delivered_backlog…` in `device/tests/light/behind.rs`.

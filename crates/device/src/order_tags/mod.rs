@@ -124,6 +124,9 @@ impl<D: Disk> Device<D> {
                     hers.extend(found.iter().filter(|tag| self.order_tags.seals.wants(tag)));
                     let kept = self.order_tags.book.keep(&mut self.cx.disk, &owner, &hers);
                     self.cx.note_sync(kept);
+                    if found.iter().any(|tag| self.order_tags.seals.wants(tag)) {
+                        self.discharge_retried_incomes(self.order_tags.seals.pairs.clone());
+                    }
                 }
                 Some(Path { to_payer: Some(next), answers, .. })
                     if *answers < MOST_ANSWERS && cx.neighbours.contains_key(next) =>

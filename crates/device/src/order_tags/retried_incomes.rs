@@ -19,6 +19,8 @@ const MOST_PAIRS: usize = TagMessage::MOST_TAGS;
 
 #[derive(Default)]
 pub(super) struct SealSearch {
+    /// The losers of the last review, each with a winner that may be its retry.
+    pub pairs: Vec<(BlockId, BlockId)>,
     wanted: Vec<OrderTag>,
     asked: BTreeSet<Peer>,
 }
@@ -30,11 +32,13 @@ impl SealSearch {
 }
 
 impl<D: Disk> Device<D> {
-    /// Of these losers, each with a winner that may be its retry, the discharges that the tags justify. The other seals are sought.
-    pub(crate) fn retried_among(&mut self, pairs: Vec<(BlockId, BlockId)>) -> Vec<Discharge> {
+    /// Of these losers, each with a winner that may be its retry, has the owner discharge those that the tags show to be retried.
+    /// The other seals are sought.
+    pub(crate) fn discharge_retried_incomes(&mut self, mut pairs: Vec<(BlockId, BlockId)>) {
+        pairs.truncate(MOST_PAIRS);
         let (book, mut wanted) = (&self.order_tags.book, Vec::new());
         let (mut retried, mut retries) = (BTreeMap::new(), BTreeSet::new());
-        for (loser, winner) in pairs.into_iter().take(MOST_PAIRS) {
+        for &(loser, winner) in &pairs {
             let seal_by = |send| book.secret_of(send)?.seal_of_retry(&winner);
             let Some(seal) = seal_by(&loser) else { continue };
             if seal_by(&winner) == Some(seal) || book.tags().any(|tag| *tag == seal) {
@@ -47,10 +51,15 @@ impl<D: Disk> Device<D> {
         }
         wanted.retain(|(loser, _)| !retried.contains_key(loser));
         let wanted = Vec::from_iter(wanted.into_iter().map(|(_, seal)| seal));
-        if wanted != self.order_tags.seals.wanted {
-            (self.order_tags.seals, self.sleep.has_news) = (SealSearch { wanted, asked: BTreeSet::new() }, true);
+        let seals = &mut self.order_tags.seals;
+        seals.pairs = pairs;
+        if wanted != seals.wanted {
+            (seals.wanted, seals.asked, self.sleep.has_news) = (wanted, BTreeSet::new(), true);
         }
-        retried.into_iter().map(|(loser, retry)| Discharge { loser, retry }).collect()
+        if let Some(account) = &mut self.account {
+            let discharges = retried.into_iter().map(|(loser, retry)| Discharge { loser, retry });
+            self.sleep.has_news |= account.owner.note_retried_incomes(discharges.collect());
+        }
     }
 
     pub(crate) fn has_order_secret(&self, send: &BlockId) -> bool {

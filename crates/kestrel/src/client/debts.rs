@@ -77,6 +77,9 @@ fn listing(debts: &Value) -> String {
             _ if debt["optional"] == 0 => continue,
             "lost" => &question,
             "inherited-lost" => "is owed only if you made that payment with your old key. If you did",
+            "unsigned-lost" => "is owed only if you made that payment, perhaps on another phone. If you did",
+            "upheld" => "is still owed, as the agency has ruled. You are in arrears until you pay it",
+            _ if debt["required"] == true => "is owed by your old account. You are in arrears until you pay it",
             "short" => "is passed on when you are repaid. To pay it now",
             _ => "is owed by your old account. To pay it",
         };

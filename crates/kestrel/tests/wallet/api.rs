@@ -170,7 +170,8 @@ fn the_description_is_true() {
     office::examine_the_pin(&mut api);
     examine_codes(&mut api, &Examiner::new(neighbour.clone(), town.read("stall/api-token")), &id);
     examine_claims(&mut api, &mut town, &neighbour);
-    assert_eq!(&api.untried & &examine_a_debtor().untried, BTreeSet::new());
+    let untried = &api.untried & &examine_a_debtor().untried;
+    assert_eq!(&untried & &examine_a_loss()[0].untried, BTreeSet::new());
     examine_refusals(&api, &order(1));
 
     let metrics = api.bare("get /metrics").send().unwrap().text().unwrap();
@@ -202,6 +203,35 @@ fn examine_a_debtor() -> Examiner {
         api.post(&format!("debts/x/{verb}"), json!({}), 422);
     }
     api
+}
+
+/// A payment to the stall has lost for good. Returns the examiners of the stall and of the agency.
+fn examine_a_loss() -> [Examiner; 2] {
+    let mut town = Town::new();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    town.write(
+        "trace.csv",
+        "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,all,0,2,1,1\n1,a,1,3,9,1\n1,b,1,2,9,1\n",
+    );
+    town.run("forge trace.csv net --keys 0,2 --certify 0,2 --settled-side a");
+    let agency = town.start("agency", "key = 'net/keys/0.key'\ndata = 'net/a'");
+    let stall = town.start("stall", &format!("key = 'net/keys/2.key'\ndata = 'net/b'\npeer = ['{agency}']"));
+    let mut stall = Examiner::new(stall, town.read("net/b/api-token"));
+    let mut agency = Examiner::new(agency, town.read("net/a/api-token"));
+    super::PATIENCE.until(|| town.json("status --config stall.toml")["may_sign"] == true);
+    super::PATIENCE.until(|| stall.get("history?limit=1", 200)["payments"][0]["loss"] == "owed");
+
+    let history = stall.get("history", 200);
+    let [lost, grant] = [0, 1].map(|index| history["payments"][index]["id"].as_str().unwrap());
+    let order = json!({ "contest": stall.get(&format!("history/{lost}/contest"), 200)["text"] });
+    for call in ["contests/check", "contests"] {
+        assert_eq!(agency.post(call, order.clone(), 200)["state"], "owed");
+        assert_eq!(agency.post(call, json!({ "contest": "kestrel-contest:00" }), 422)["code"], "damaged-contest");
+    }
+    stall.get(&format!("history/{grant}/contest"), 409);
+    stall.post(&format!("history/{grant}/waive"), json!({}), 409);
+    assert_eq!(stall.post(&format!("history/{lost}/waive"), json!({}), 200)["loss"], "waived");
+    [stall, agency]
 }
 
 #[test]
@@ -255,7 +285,8 @@ fn the_description_of_the_console_is_true() {
     for name in ["postings.csv", "losses.csv", "forfeits.csv", "evidence.bin"] {
         api.send(api.request(&format!("get /v1/export/{name}")), 200);
     }
-    assert_eq!(&api.untried & &office::examine_an_office(), BTreeSet::new());
+    let untried = &api.untried & &examine_a_loss()[1].untried;
+    assert_eq!(&untried & &office::examine_an_office(), BTreeSet::new());
 }
 
 /// Has account 4 pass a known cheat's money on to the node, through its one neighbour.

@@ -135,7 +135,7 @@ impl From<Refusal> for Problem {
             Refusal::TooLittle { .. } | Refusal::HeldBack { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
             Refusal::TooLittleFinal { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little-final"),
             Refusal::NothingOwed => (StatusCode::CONFLICT, "nothing-owed"),
-            Refusal::NothingToWaive => (StatusCode::CONFLICT, "nothing-to-waive"),
+            Refusal::NoLostIncome => (StatusCode::CONFLICT, "no-lost-income"),
         };
         let (earlier, number) = match refusal {
             Refusal::MaybePaid(earlier) | Refusal::RequestPaid(earlier) => (Some(earlier), None),

@@ -1,4 +1,5 @@
 //! What the owner owes for rejected payments. The wallet pays what is due unasked, and the rest only through these calls.
+//! She may also waive or contest what others owe her.
 
 use kestrel_device::Device;
 use kestrel_lattice::debts::{Liability, LiabilityKind};
@@ -8,6 +9,7 @@ use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::contest::ContestText;
 use crate::text::text;
 use crate::{Error, LockedOrder, Payment, Phone, await_witness};
 
@@ -23,6 +25,7 @@ pub struct Debt {
     #[schema(value_type = String)]
     pub to: Address,
     /// `lost` or `short`; or `inherited-lost` or `inherited-short`, if a closed account that the owner is heir to made it.
+    /// `unsigned-lost`: it has lost, and no node in reach has her signature for it. `upheld`: the agency has ruled that it is still owed.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub kind: LiabilityKind,
@@ -30,8 +33,10 @@ pub struct Debt {
     pub due: u64,
     /// The further cents that it pays only if the owner says so. Of a `short` payment these are excused, until the owner is
     /// repaid. Of a `lost` one, the wallet cannot tell whether it was retried, and the owner is in arrears until she pays or
-    /// declines it. An `inherited-lost` one is owed only if the owner made it, and not a thief.
+    /// declines it. An `inherited-lost` or `unsigned-lost` one is owed only if the owner made it, and not a thief.
     pub optional: u64,
+    /// Whether she is in arrears until she pays `optional`. A light wallet cannot prove such a debt, and so does not pay it by itself.
+    pub required: bool,
     /// For a `lost` one, how many payments of its amount have gone through to that payee since the account forked,
     /// with repayments, and with the debts at that price that are due or listed before it. She should pay it only if she has
     /// made more such purchases than that.
@@ -48,6 +53,7 @@ impl Phone {
                 kind,
                 due,
                 optional,
+                required: optional > 0 && matches!(kind, LiabilityKind::Upheld | LiabilityKind::InheritedDue),
                 paid_alike: view.page.paid_alike(&send),
             };
             if view.has_compared() { Ok(view.page.debts().map(debt).collect()) } else { Err(Error::NotCaughtUp) }
@@ -72,6 +78,18 @@ impl Phone {
         let id = permit.use_for(self.reviewed(repay)).await??;
         await_witness(saved, id).await;
         self.describe_signed(id).await
+    }
+
+    /// Says that nothing is owed for a lost payment to the owner. That counts once it is final, and cannot be undone.
+    pub async fn waive(&self, lost: BlockId) -> Result<(), Error> {
+        let mut permit = self.pin.permit(LockedOrder::new("waive", &lost))?;
+        Ok(permit.use_for(self.reviewed(move |device| device.waive(&lost))).await??)
+    }
+
+    /// The text by which the owner asks the agency to rule that a lost payment to her is still owed.
+    pub async fn contest(&self, lost: BlockId) -> Result<ContestText, Error> {
+        let contest = self.reviewed(move |device| device.contest(&lost)).await?;
+        Ok(ContestText(contest.ok_or(Refusal::NoLostIncome)?))
     }
 
     /// Records that a lost payment was no purchase of its own, or was not the owner's, so that it is no longer listed.

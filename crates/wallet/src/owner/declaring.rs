@@ -9,7 +9,7 @@ use kestrel_lattice::{Block, BlockId, Body, Discharge, Purpose, Verdict};
 
 use super::Owner;
 use crate::claims::is_claimable;
-use crate::{LogEntry, Refusal, View};
+use crate::{LogEntry, Payment, Refusal, View};
 
 #[derive(Default)]
 pub(super) struct Declared {
@@ -47,15 +47,21 @@ impl Owner {
         is_news
     }
 
-    /// Proposes her word that nothing is owed for a payment to her that has lost for good.
-    pub fn waive(&self, view: &dyn View, send: &BlockId) -> Result<LogEntry, Refusal> {
-        let payment = view.payment(send).ok_or(Refusal::NothingToWaive)?;
+    /// A purchase from her that has lost for good, if this send is one. She may waive or contest only those.
+    pub fn lost_income(&self, view: &dyn View, send: &BlockId) -> Option<Payment> {
+        let payment = view.payment(send)?;
         let is_income = payment.payee == self.address && payment.payer != self.address && payment.repays.is_none();
         // The agency signs its own lost payments again, whatever their payees say.
         let is_grant = payment.payer == view.network().agency_address();
         let has_lost = payment.judgement.verdict == Verdict::Lost && payment.judgement.is_final;
-        if !is_income || is_grant || !has_lost || self.owing(view, send).owed == 0 {
-            return Err(Refusal::NothingToWaive);
+        if is_income && !is_grant && has_lost { Some(payment) } else { None }
+    }
+
+    /// Proposes her word that nothing is owed for such a payment.
+    pub fn waive(&self, view: &dyn View, send: &BlockId) -> Result<LogEntry, Refusal> {
+        self.lost_income(view, send).ok_or(Refusal::NoLostIncome)?;
+        if self.owing(view, send).owed == 0 {
+            return Err(Refusal::NothingOwed);
         }
         self.declare(view, Purpose::Waives(*send))
     }

@@ -6,6 +6,7 @@ import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
 import { payeeTable } from "./cash.js";
 import { planSummary } from "./compensation.js";
+import { contestSummary } from "./contests.js";
 import { pay, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
 import { mintedNote, offerAnyway } from "./mint.js";
@@ -13,7 +14,7 @@ import { attempt, card, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
-const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "write-off", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
+const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "write-off", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
 const AMOUNTS = ["amount", "cents", "budget"];
 
 /** @param {string} target */
@@ -64,15 +65,17 @@ function section(proposal, outcome) {
     if (subject === "mints") return approveMint(proposal, () => call(path, options), outcome);
     const answer = await call(path, options);
     if (subject === "recalls") return note("good", "yes", t("recalled", { count: count(answer.accounts.length), amount: money(answer.cents) }));
+    if (subject === "contests") return contestSummary(answer);
     if (answer.saved === false) return note("care", "warning", t("approved-unsaved"));
     return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", subject === "closings" ? t(`closing-${answer.state}`) : t("approved"));
   });
   const approveButton = role === "approver" && name !== by && h("button.main", { onclick: approve }, t("approve-it"));
   // What these would pay is not in the proposal, so the approver sees a dry run first.
-  const needsDryRun = ["grants", "compensation", "cash-outs"].includes(subject);
+  const needsDryRun = ["contests", "grants", "compensation", "cash-outs"].includes(subject);
   const dryRun = attempt(review, async () => {
     show(review, h("progress"));
     const plan = await (await request(path.replace(subject, `${subject}/check`), options)).json();
+    if (subject === "contests") return [contestSummary(plan), approveButton];
     Object.assign(options.headers, { "Kestrel-Shown": plan.shown });
     if (plan.stalls) return [payeeTable(plan.stalls), approveButton];
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
@@ -120,7 +123,7 @@ function facts({ target, summary }) {
   const all = [...(account ? [["account", account]] : []), ...searchParams, ...Object.entries(fields), ...[people].flat().flatMap(Object.entries)];
   // A correction has only what it changes, so there a blank is an erasure.
   const isCorrection = subjectOf(target) === "households";
-  const given = all.filter(([key, value]) => (isCorrection && value !== null) || (key !== "shown" && ![null, "", false, "false"].includes(value) && value.length !== 0));
+  const given = all.filter(([key, value]) => (isCorrection && value !== null) || (!["shown", "contest"].includes(key) && ![null, "", false, "false"].includes(value) && value.length !== 0));
   return given.map(([key, value]) => [factName(key), factValue(key, value)]);
 }
 

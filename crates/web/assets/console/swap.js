@@ -6,6 +6,8 @@ import { qrCode, scanner } from "../common/qr.js";
 import { explain, t } from "../common/text.js";
 import { download, field, state } from "./parts.js";
 
+const LONGEST_TEXT = 16_384;
+
 /**
  * A box for a text that starts with `prefix`, which a scan or a file can fill.
  * @param {string} label
@@ -40,7 +42,7 @@ export function codeField(label, prefix) {
   };
   /** @param {{target: HTMLInputElement}} event */
   const onchange = async ({ target }) => {
-    fill((await target.files?.[0]?.slice(0, 4096).text()) ?? "");
+    fill((await target.files?.[0]?.slice(0, LONGEST_TEXT).text()) ?? "");
     target.value = "";
   };
   const open = h("label.button", {}, t("open-file"), h("input.unseen", { type: "file", onchange }));

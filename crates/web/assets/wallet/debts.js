@@ -7,7 +7,7 @@ import { explain, money, t } from "../common/text.js";
 import { nameOf } from "./parts.js";
 import { oneAtATime, state } from "./state.js";
 
-/** @typedef {{id: string, to: string, kind: string, due: number, optional: number, paid_alike: number}} Debt */
+/** @typedef {{id: string, to: string, kind: string, due: number, optional: number, required: boolean, paid_alike: number}} Debt */
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 
 /** The first screen shows so many debts. The others follow as those are dealt with. */
@@ -38,15 +38,15 @@ export function debtNotices({ watch, left }, id) {
 
 /**
  * What a payee can expect of a rejected payment, or how much of it has been made good.
- * @param {{direction: string, owed: number, due: number}} payment
+ * @param {{direction: string, owed: number, due: number, loss: ?string}} payment
  */
-export function nextStep({ direction, owed, due }) {
-  if (direction !== "in" || owed === 0) return null;
+export function nextStep({ direction, owed, due, loss }) {
+  if (direction !== "in" || owed === 0 || ["unpaid", "waived"].includes(loss ?? "")) return null;
   return note("plain", "wait", t(due > 0 ? "owed-due-in" : "owed-excused-in", { amount: money(owed) }));
 }
 
 /** @param {Debt} debt */
-function debtNotice({ id, to, kind, due, optional, paid_alike: count }) {
+function debtNotice({ id, to, kind, due, optional, required, paid_alike: count }) {
   const complaint = h("div.stack", { role: "alert" });
   const values = { amount: money(optional), name: nameOf(to), count };
   /** @type {(action: string, label: string) => HTMLElement} */
@@ -68,5 +68,5 @@ function debtNotice({ id, to, kind, due, optional, paid_alike: count }) {
   const choices = kind.endsWith("lost")
     ? [choice(`pay?paid_alike=${count}`, t("debt-yes", values)), choice("decline", t(`debt-no-${kind}`))]
     : choice("pay", t("pay-rest", values));
-  return h("section.stack.debt", {}, note("care", "warning", t(`debt-${kind}`, values)), complaint, choices);
+  return h("section.stack.debt", {}, note("care", "warning", t(`debt-${kind}`, values)), required && h("p", {}, t("debt-required")), complaint, choices);
 }

@@ -67,6 +67,7 @@ export const movedBy = ({ moved, confirmed }) => confirmed ?? moved;
 /** How much of a rejected payment reached its payee all the same. */
 export function recovery(payment) {
   const [{ direction, amount, owed, repaid, repaid_withheld: withheld }, moved] = [payment, movedBy(payment)];
+  if (payment.loss === "waived" && owed === 0) return t("nothing-owed");
   if (repaid > 0) {
     const since = withheld > 0
       ? t("repaid-withheld", { withheld: money(withheld), missing: money(owed + withheld) })

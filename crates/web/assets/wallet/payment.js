@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { ago, explain, money, t, when } from "../common/text.js";
 import { debtNotices, nextStep } from "./debts.js";
+import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
 import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
@@ -33,6 +34,7 @@ async function fetchWithSale(id) {
 /** `order` is the key of the order that made the payment, and `repeat` says that the payer's last tap did not. */
 export function payment({ id = "", order, repeat }, screen) {
   const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
+  const choices = h("div.stack.loss", { hidden: true });
   // Another purchase from a till has a request of its own.
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
@@ -57,6 +59,7 @@ export function payment({ id = "", order, repeat }, screen) {
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
     order = null;
     claimOffer(offer, now, refresh);
+    lossChoices(choices, now, refresh, screen.left);
     if (!naming.firstChild && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
     return now.direction === "in" && (now.can_flip || now.withheld || !["accept", null].includes(now.advice));
   });
@@ -64,6 +67,7 @@ export function payment({ id = "", order, repeat }, screen) {
     heading(t("payment")),
     live,
     debtNotices(screen, id),
+    choices,
     offer,
     h("a.button.main", { href: to("") }, t("done")),
     naming,

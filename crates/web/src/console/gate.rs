@@ -60,6 +60,8 @@ fn needs(method: &Method, path: &str) -> Needs {
         (_, "wallet/pin" | "books/restore") => Needs::Approver,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check" | "cash-outs/check") => Needs::DryRun,
+        (_, "contests/check") => Needs::DryRun,
+        (_, "contests") => Needs::TwoPeople,
         (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,
         (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,

@@ -4,6 +4,7 @@ mod books;
 mod cash_out;
 mod closings;
 mod compensation;
+mod contests;
 mod ending;
 mod enrol;
 mod exports;
@@ -119,6 +120,8 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(compensation::debtors))
         .routes(routes!(compensation::check))
         .routes(routes!(compensation::pay))
+        .routes(routes!(contests::check))
+        .routes(routes!(contests::uphold))
         .routes(routes!(write_off::list, write_off::amend))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))

@@ -1,15 +1,16 @@
-//! What the owner owes for rejected payments.
+//! What the owner owes for rejected payments, and what she says of those that others owe her.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use kestrel_node::api::Problem;
-use kestrel_phone::{Debt, Payment};
+use kestrel_phone::{Debt, HistoryEntry, Payment};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Wallet;
+use crate::qr::Text;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -55,4 +56,31 @@ pub async fn pay(
 pub async fn decline(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Vec<Debt>>, Problem> {
     wallet.phone.decline_debt(id.parse()?).await?;
     list(State(wallet)).await
+}
+
+/// Say that nothing is owed for a lost payment to the owner
+///
+/// That counts once it is final, and cannot be undone. The same call can be made again.
+#[utoipa::path(post, path = "/v1/history/{id}/waive", operation_id = "waive", responses(
+    (status = 200, description = "The waiver is signed", body = HistoryEntry),
+    (status = 409, description = "It is no purchase from her that has lost for good, or nothing is owed for it"),
+    (status = 422, description = "That is no block id"),
+    (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting"),
+    (status = 507, description = "The disk is full"),
+))]
+pub async fn waive(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<HistoryEntry>, Problem> {
+    wallet.phone.waive(id.parse()?).await?;
+    super::history::one(State(wallet), Path(id)).await
+}
+
+/// The text by which the owner asks the agency to rule that a lost payment to her is still owed
+///
+/// It has the payer's signed notes for that payment, and for others at its price.
+#[utoipa::path(get, path = "/v1/history/{id}/contest", operation_id = "contest", responses(
+    (status = 200, description = "For the agency's `POST /v1/contests`", body = Text),
+    (status = 409, description = "It is no purchase from her that has lost for good"),
+    (status = 422, description = "That is no block id"),
+))]
+pub async fn contest(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Text>, Problem> {
+    Ok(Json(Text { text: wallet.phone.contest(id.parse()?).await?.to_string() }))
 }

@@ -48,6 +48,8 @@ pub fn site(phone: Phone) -> Site {
         .routes(routes!(debts::list))
         .routes(routes!(debts::pay))
         .routes(routes!(debts::decline))
+        .routes(routes!(debts::waive))
+        .routes(routes!(debts::contest))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet")

@@ -71,10 +71,18 @@ impl World {
         Ok(())
     }
 
-    /// An honest wallet discharges only a loser whose order the branch that it extends has paid.
+    /// An honest wallet discharges only a loser whose order the branch that it extends has paid. A payee does so only if the
+    /// winner that she names is anchored, and is for the loser's order.
     pub(super) fn check_discharge(&mut self, name: &str, prev: &BlockId, discharge: Discharge) -> Checked {
         self.coverage.note(Event::Discharged);
-        let loser = discharge.loser;
+        let (loser, oracle) = (discharge.loser, &self.oracle);
+        if loser.account != prev.account {
+            let mut named = oracle.blocks_of(loser.account).filter(|id| id.seq == discharge.retry);
+            let keys = |send: &BlockId| oracle.requests.get(send).into_iter().flatten();
+            let is_retry = |id| oracle.is_anchored(&id) && keys(&id).any(|key| keys(&loser).any(|other| other == key));
+            ensure!(named.any(is_retry), "{name} discharges {loser:?} as its payee, for a send that is no retry");
+            return Ok(());
+        }
         ensure!(self.oracle.is_retried(&loser, prev), "{name} discharges {loser:?}, whose order nothing has paid");
         Ok(())
     }

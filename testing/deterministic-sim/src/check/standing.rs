@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::Debts;
-use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
 
 use super::light::{ids, wallet};
 use super::{Held, Observed, Oracle};
@@ -24,11 +24,22 @@ impl Oracle {
 
     /// Whether an account has a lost purchase that no winner discharges, and that winners do not repay in full.
     fn has_unpaid_purchase(&self, observed: &Observed, account: Address) -> bool {
-        let by_agency = observed.by_id().filter(|held| self.compensates(&held.id, account));
+        let by_agency = observed.by_id().filter(|held| self.speaks_for(&held.id, account));
         self.is_any_purchase_unpaid(observed.of_account(account).chain(by_agency).map(|it| (it.id, it.outcome.verdict)))
     }
 
-    /// The same, given one account's blocks and the agency's repayments for it.
+    /// Whether a block is the agency's repayment for an account, or a payee's anchored discharge of one of its sends.
+    fn speaks_for(&self, id: &BlockId, account: Address) -> bool {
+        let Some(Purpose::Discharges(discharge)) = self.blocks[id].body.purpose() else {
+            return self.compensates(id, account);
+        };
+        let is_payee = |loser: &Block| matches!(loser.body, Body::Send { to, .. } if to == id.account);
+        discharge.loser.account == account
+            && self.is_anchored(id)
+            && self.blocks.get(&discharge.loser).is_some_and(is_payee)
+    }
+
+    /// The same, given one account's blocks and those that speak for it.
     fn is_any_purchase_unpaid(&self, blocks: impl Iterator<Item = (BlockId, Verdict)>) -> bool {
         let (mut named, mut losers) = (BTreeMap::<BlockId, u64>::new(), Vec::new());
         for (id, verdict) in blocks {
@@ -70,7 +81,7 @@ impl Oracle {
                 assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
             }
             if !is_in_arrears && address != lattice.network().agency_address() {
-                let by_agency = blocks.values().flatten().filter(|(id, _)| self.compensates(id, address));
+                let by_agency = blocks.values().flatten().filter(|(id, _)| self.speaks_for(id, address));
                 let is_unpaid =
                     self.is_any_purchase_unpaid(held.iter().chain(by_agency).map(|(id, verdict)| (*id, *verdict)));
                 assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears for it");
