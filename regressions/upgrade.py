@@ -202,7 +202,7 @@ def first_upgrade_step_cannot_be_followed(binary, trigger):
         (stall,) = mesh["s"]
 
         def unpaid_losses(listed):
-            (send,) = re.findall(rf"(\S+) to {stall.address}: lost 30.00, written off 30.00, granted since 30", listed)
+            (send,) = re.findall(rf"(\S+) to {stall.address}: lost 30.00, undecided 30.00, granted since 30", listed)
             return [send, send] if trigger else []
 
         printed = follow_changelog(mesh, unpaid_losses)
@@ -214,6 +214,25 @@ def first_upgrade_step_cannot_be_followed(binary, trigger):
         time.sleep(10)
         balances = [node.money()["balance"] for node in mesh["t s"]]
         return balances == [GRANT - 3007, GRANT + 6000], f"the payer and the stall have {balances}"
+
+
+@case
+def upgrade_writes_off_a_loss_that_nobody_has_decided(binary, trigger):
+    """With the trigger the operator decides nothing. In the control she says that every loss was made good."""
+    with stopped_old_mesh(binary) as mesh:
+        stall, agency, ledger = mesh["s A L"]
+        start(mesh, "L A G t s")
+        losses = need(lambda: agency.call("write-off"), "write-off")["losses"]
+        (send,) = (it["send"] for it in losses if it["payee"] == stall.address)
+        if not trigger:
+            need(lambda: not mesh.run("write-off", "--rest-made-good", "--data", agency.data).returncode, "decision")
+        wanted = 3000 if trigger else 0
+        is_left_alone, balances = is_not_repaid(mesh)
+        told = poll(lambda: stall.entry(send).get("undecided"), lambda cents: cents == wanted, 30)
+        mesh.run("export", "upgraded", "--network", "network.json", "--data", ledger.data).check_returncode()
+        audit = mesh.run("audit", "upgraded", "--network", "network.json").stdout
+        seen = (told, f"lost 30.00 in {send} before the upgrade" in audit)
+        return is_left_alone and seen == (wanted, trigger), f"undecided, and named by the audit: {seen}; {balances}"
 
 
 def reinstate_loss(binary, has_looked, is_light):

@@ -1,6 +1,6 @@
-//! The losses that the upgrade has written off, for a person to review.
+//! The losses from before the upgrade, for a person to decide.
 //!
-//! No block shows whether an earlier version made one good. So nobody repays it until the agency says that it is still owed.
+//! No block shows whether an earlier version made one good. So it is neither repaid nor written off until the agency says which.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +20,8 @@ pub struct WrittenOff {
     pub lost: u64,
     /// The part of those that is no debt.
     pub written_off: u64,
+    /// Whether that part still awaits a person's decision.
+    pub is_undecided: bool,
     /// What an earlier version has sent the payee since the send's date, for whatever reason.
     pub granted_since: u64,
 }
@@ -58,12 +60,21 @@ impl WrittenOff {
             return None;
         }
         let lost = loss.cents - loss.recovered;
-        Some(Self { send: loss.send, payee: loss.payee, lost, written_off, granted_since: 0 })
+        let is_undecided = lattice.write_off().is_undecided(&loss.send);
+        Some(Self { send: loss.send, payee: loss.payee, lost, written_off, is_undecided, granted_since: 0 })
+    }
+
+    /// Those among the rejected payments that await a decision. Their `granted_since` is left out.
+    pub fn undecided<'a>(lattice: &'a Lattice<impl BlockStore>, rejected: &'a [Loss]) -> impl Iterator<Item = Self> {
+        rejected
+            .iter()
+            .filter(|loss| lattice.write_off().is_undecided(&loss.send))
+            .filter_map(|it| Self::of(lattice, it))
     }
 }
 
-/// The write-off in which so many cents of each of these sends are a debt, or all if none are given. No debt shrinks, so a
-/// decision can be repeated.
+/// The write-off in which so many cents of each of these sends are a debt, or all if none are given, and the rest is written off.
+/// No debt shrinks, so a decision can be repeated.
 pub fn still_owed(
     lattice: &Lattice<impl BlockStore>,
     rejected: &[Loss],

@@ -4,8 +4,8 @@
 //!
 //! 1. The ledger lists the final rejections, just before it signs its first checkpoint, and gives that list to the agency's node.
 //!    That checkpoint's entry keeps the list, so that it outlasts the ledger's folder.
-//! 2. The agency's node signs it, so that a stolen ledger key can forgive nothing. Devices offer it on each new link, and keep it for good.
-//! 3. A person may find that a listed loss was never made good. The agency's node then signs an amended one, which replaces it.
+//! 2. The agency's node signs it, with every loss undecided, so that a stolen ledger key can forgive nothing. Devices offer it on each new link, and keep it for good.
+//! 3. A person says of each listed loss whether it was made good. The agency's node then signs an amended one, which replaces it.
 //!    If it was on an old disk, and so left out an earlier amendment, it signs the two together once it meets that.
 //!
 //! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_lattice::debts::WriteOff;
-use kestrel_lattice::{Domain, Signature};
+use kestrel_lattice::{BlockId, Domain, Signature};
 use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
 use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
@@ -128,7 +128,9 @@ impl WriteOffs {
                     self.hold(cx, role, write_off, signature);
                 }
             }
-            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => self.sign(cx, role, list),
+            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => {
+                self.sign(cx, role, list.undecided())
+            }
             _ => {}
         }
     }
@@ -174,7 +176,12 @@ impl<D: Disk> Device<D> {
         self.write_offs.is_awaited(&self.role)
     }
 
-    /// On the agency's node, signs and spreads a write-off in which a person has reinstated some debts.
+    /// Whether a rejected send is from before the upgrade, and the agency has yet to say if it was made good.
+    pub fn awaits_decision(&self, send: &BlockId) -> bool {
+        self.write_offs.in_force.is_undecided(send)
+    }
+
+    /// On the agency's node, signs and spreads a write-off in which a person has decided some losses.
     pub fn amend_write_off(&mut self, amended: WriteOff) {
         if self.write_offs.stored.signed.as_ref().is_some_and(|(held, _)| amended.replaces(held)) {
             self.write_offs.sign(&mut self.cx, &mut self.role, amended);

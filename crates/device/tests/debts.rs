@@ -1127,6 +1127,7 @@ fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_l
         mesh.wait(30);
         assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([5000, BALANCE, BALANCE], 0), "{kinds}");
         assert_eq!(owing(&mut mesh, PAYER, &earlier), Owing::default());
+        assert!(mesh[PAYER].awaits_decision(&earlier), "nobody has said that it was made good");
 
         mesh.cut_off(GATEWAY);
         buy_in_hamlet(&mut mesh, 700);

@@ -147,6 +147,8 @@ pub struct HistoryEntry {
     pub repaid: u64,
     /// The part of `repaid` that the owner's wallet leaves unclaimed until it is final. It still counts as lost.
     pub repaid_withheld: u64,
+    /// If it was rejected before the upgrade from 0.1, the cents of which the agency has yet to say whether they are owed.
+    pub undecided: u64,
     /// If it is a purchase from the owner that has lost for good: `owed`; `unpaid`, if its payer says that it was retried and the
     /// till shows otherwise; `settled`; or `waived`, if she has said on this device that nothing is owed.
     #[serde(serialize_with = "optional_text")]
@@ -372,6 +374,10 @@ impl<'a> View<'a> {
         let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check != Check::Passed);
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let proved = if state.is_confirmed { Verdict::Waiting } else { state.status.verdict };
+        let mut undecided = 0;
+        if state.stage() == Stage::Rejected && self.device.awaits_decision(&id) {
+            undecided = cents.saturating_sub(state.moved + state.owing.owed + state.owing.repaid);
+        }
         let seconds = |minute| u64::from(minute) * 60;
         Ok(HistoryEntry {
             id,
@@ -385,7 +391,8 @@ impl<'a> View<'a> {
             due: state.owing.due,
             repaid: state.owing.repaid,
             repaid_withheld: state.repaid_withheld,
-            loss: self.page.loss(&id, state.owing.owed),
+            loss: if undecided > 0 { None } else { self.page.loss(&id, state.owing.owed) },
+            undecided,
             has_flipped: row.has_flipped,
             repays,
             time: self.time_of(&row),

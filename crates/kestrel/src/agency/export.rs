@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use kestrel_agency::audit::files::{self, EVIDENCE, PAYMENTS, POSTINGS};
 use kestrel_agency::audit::{self, Failure, Summary, TableCheck, TableWriter};
 use kestrel_agency::compensation::{Case, Plan, Terms};
+use kestrel_agency::written_off::WrittenOff;
 use kestrel_agency::{CapSearch, Decision, Forfeit, Labels, Money, forfeits_csv, losses_csv, range};
 use kestrel_lattice::{Hash, Network};
 use reqwest::Method;
@@ -163,6 +164,12 @@ fn print_debts(audit: &audit::Audit) -> Result<()> {
         let [above, inherited, paid] = [paid.saturating_sub(inherited.saturating_add(cap)), inherited, paid].map(money);
         print(&format!(
             "The agency has inherited {inherited} from {account}, and paid {paid} for it: {above} above the cap."
+        ))?;
+    }
+    for WrittenOff { send, payee, written_off, .. } in WrittenOff::undecided(&audit.lattice, &audit.losses.rejected) {
+        let cents = money(written_off);
+        print(&format!(
+            "Warning: {payee} lost {cents} in {send} before the upgrade. The agency has yet to say if that is owed."
         ))?;
     }
     let missing = audit.missing_sends_csv().lines().count() - 1;

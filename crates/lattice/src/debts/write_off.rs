@@ -5,7 +5,8 @@
 //! So a write-off lists them: every final short send, and every loser with an anchored claim. No earlier version made any other
 //! good. A claim names its send, so the list is whole even on a ledger that lacks the losers. Of each send it spares
 //! the cents that no earlier version can have paid: see `set_aside`. It also lists any other rejection that the agency may
-//! have paid by hand. Whatever it lists stays no debt until a person [reinstates](WriteOff::reinstate) it.
+//! have paid by hand. The agency signs each listed send as [undecided](WriteOff::undecided): nobody repays it, and it is not
+//! written off either, until a person [says](WriteOff::reinstate) how much of it is owed. Version 0.2 signed each as written off.
 //!
 //! It also says which payments to the agency were final then, since an earlier version had no cashing out.
 
@@ -30,11 +31,35 @@ pub struct WriteOff {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredEntry", into = "StoredEntry")]
 struct Entry {
     /// The cents that stay a debt.
     spared: u64,
     /// What the send had forfeited by then. The agency pays out only what it forfeits later.
     forfeited: u64,
+    /// Whether a person has yet to say if the rest was made good.
+    is_undecided: bool,
+}
+
+/// An entry as it is signed. No amount has the top bit, so a list that version 0.2 signed keeps its bytes and its meaning.
+#[derive(Serialize, Deserialize)]
+struct StoredEntry {
+    spared: u64,
+    forfeited: u64,
+}
+
+const UNDECIDED: u64 = 1 << 63;
+
+impl From<StoredEntry> for Entry {
+    fn from(StoredEntry { spared, forfeited }: StoredEntry) -> Self {
+        Self { spared, forfeited: forfeited & !UNDECIDED, is_undecided: forfeited & UNDECIDED != 0 }
+    }
+}
+
+impl From<Entry> for StoredEntry {
+    fn from(Entry { spared, forfeited, is_undecided }: Entry) -> Self {
+        Self { spared, forfeited: if is_undecided { forfeited | UNDECIDED } else { forfeited } }
+    }
 }
 
 impl WriteOff {
@@ -61,7 +86,8 @@ impl WriteOff {
         }
         let unpaid = set_aside::unpaid_cents(lattice);
         let sends = BTreeMap::from_iter(sends.into_iter().map(|(send, forfeited)| {
-            (short_name(&send), Entry { spared: unpaid.get(&send).copied().unwrap_or(0), forfeited })
+            let spared = unpaid.get(&send).copied().unwrap_or(0);
+            (short_name(&send), Entry { spared, forfeited, is_undecided: false })
         }));
         let mut write_off = Self { checkpoint: lattice.last_checkpoint().0, sends, ..Self::default() };
         write_off.list_possible_payments_by_hand(lattice);
@@ -94,11 +120,23 @@ impl WriteOff {
                     let paid = cents.min(*unpaid);
                     (cents, *unpaid) = (cents - paid, *unpaid - paid);
                     if paid > 0 {
-                        self.sends.insert(short_name(&lattice.id(*send)), Entry { spared: *unpaid, forfeited: 0 });
+                        let entry = Entry { spared: *unpaid, forfeited: 0, is_undecided: false };
+                        self.sends.insert(short_name(&lattice.id(*send)), entry);
                     }
                 }
             }
         }
+    }
+
+    /// The same list, in which every send awaits a person's decision.
+    pub fn undecided(mut self) -> Self {
+        self.sends.values_mut().for_each(|entry| entry.is_undecided = true);
+        self
+    }
+
+    /// Whether a send awaits that.
+    pub fn is_undecided(&self, send: &BlockId) -> bool {
+        self.sends.get(&short_name(send)).is_some_and(|entry| entry.is_undecided)
     }
 
     /// How many of the cents that a send has failed to move are no debt.
@@ -107,32 +145,36 @@ impl WriteOff {
         entry.map_or(0, |entry| lacks(lattice, send).saturating_sub(entry.spared) + entry.forfeited)
     }
 
-    /// Makes at least so many cents of a send a debt, counting those that are one already. False if the send is not listed.
+    /// Makes at least so many cents of a send a debt, counting those that are one already, and writes off the rest.
+    /// False if the send is not listed.
     pub fn reinstate(&mut self, lattice: &Lattice<impl BlockStore>, send: Ref, cents: u64) -> bool {
         let Some(entry) = self.sends.get_mut(&short_name(&lattice.id(send))) else { return false };
         let (lacks, forfeited) = (lacks(lattice, send), lattice.forfeited_for_good(send));
         let more = cents.saturating_sub(entry.spared.min(lacks) + forfeited.saturating_sub(entry.forfeited));
         let more_forfeit = more.min(entry.forfeited);
+        entry.is_undecided = false;
         entry.forfeited -= more_forfeit;
         entry.spared = entry.spared.saturating_add(more - more_forfeit);
         true
     }
 
-    /// Adds the debts that another amendment of the same list has reinstated.
+    /// Adds the decisions in another amendment of the same list.
     pub fn join(&self, other: &Self) -> Self {
         let mut joined = self.clone();
         if self.checkpoint == other.checkpoint && self.sends.keys().eq(other.sends.keys()) {
             for (ours, theirs) in joined.sends.values_mut().zip(other.sends.values()) {
-                *ours =
-                    Entry { spared: ours.spared.max(theirs.spared), forfeited: ours.forfeited.min(theirs.forfeited) };
+                ours.spared = ours.spared.max(theirs.spared);
+                ours.forfeited = ours.forfeited.min(theirs.forfeited);
+                ours.is_undecided &= theirs.is_undecided;
             }
         }
         joined
     }
 
-    /// Grows with each cent that is reinstated.
+    /// Grows with each cent that is reinstated, and with each decision.
     fn revision(&self) -> i128 {
-        self.sends.values().map(|entry| i128::from(entry.spared) - i128::from(entry.forfeited)).sum()
+        let progress = |it: &Entry| i128::from(it.spared) - i128::from(it.forfeited) - i128::from(it.is_undecided);
+        self.sends.values().map(progress).sum()
     }
 
     fn list_payments_to_agency(&mut self, lattice: &Lattice<impl BlockStore>) {

@@ -139,6 +139,39 @@ fn a_loss_that_became_final_after_the_last_export_is_a_debt_once_a_person_says_s
 }
 
 #[test]
+fn an_undecided_loss_is_no_debt_and_any_decision_outlasts_the_list_that_lacks_it() {
+    let mut town = Town::new(&[31, 0, 0]);
+    let losers = [town.pay(CHEAT, VICTIM, 20), town.pay(CHEAT, STALL, 10)];
+    town.fork(CHEAT, &losers[0], true);
+    town.anchor();
+    let undecided = WriteOff::of(&town.lattice).undecided();
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&undecided).unwrap()), Ok(undecided.clone()));
+    town.lattice.set_write_off(undecided.clone());
+    assert_eq!(losers.map(|send| (owing(&town, &send).due, undecided.is_undecided(&send))), [(0, true); 2]);
+
+    let [made_good, owed] = [(losers[0], 0), (losers[1], 10)].map(|(send, cents)| {
+        let mut amended = undecided.clone();
+        assert!(amended.reinstate(&town.lattice, town.at(&send), cents) && amended.replaces(&undecided));
+        amended
+    });
+    let both = made_good.join(&owed);
+    assert!(both.replaces(&made_good) && both.replaces(&owed));
+    town.lattice.set_write_off(both.clone());
+    assert_eq!(losers.map(|send| (owing(&town, &send).due, both.is_undecided(&send))), [(0, false), (10, false)]);
+}
+
+/// These are the bytes of one send, of which 5 cents are spared and 7 were forfeited.
+#[test]
+fn a_write_off_that_an_earlier_version_signed_keeps_its_bytes_and_stays_decided() {
+    let signed = [3, 1, 9, 9, 9, 9, 9, 9, 9, 9, 5, 7, 2, 0];
+    let write_off: WriteOff = postcard::from_bytes(&signed).unwrap();
+    let send = BlockId { hash: kestrel_lattice::Hash([9; 32]), ..BlockId::FIRST };
+    assert_eq!((write_off.spared(&send, 30), write_off.is_undecided(&send)), (5, false));
+    assert_eq!(postcard::to_stdvec(&write_off).unwrap(), signed);
+    assert!(write_off.replaces(&write_off.clone().undecided()), "an agency that signs again undoes no decision");
+}
+
+#[test]
 fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     let mut town = Town::new(&[40, 0, 0]);
     let payment = Body::send(town.heads[VICTIM].account, 30.try_into().unwrap(), 0);

@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, finality, person, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
+import { undecidedNotice } from "./write-off.js";
 import { waitingPayersCard } from "./waiting-payers.js";
 
 const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", redeemed: "out", reserve: "agency" };
@@ -17,7 +18,8 @@ export function overview([skip], watch) {
     show(gateways, gatewayList(state.node));
     if (!state.node.money) return;
     show(totals, moneyParts(state.node));
-    show(spends, spendList(await call(`double-spends?skip=${first}`), first));
+    const undecided = state.node.role === "agency" && (await undecidedNotice());
+    show(spends, undecided, spendList(await call(`double-spends?skip=${first}`), first));
     show(forfeits, forfeitList(await call("forfeits")));
   });
   return [

@@ -38,9 +38,10 @@ export function debtNotices({ watch, left }, id) {
 
 /**
  * What a payee can expect of a rejected payment, or how much of it has been made good.
- * @param {{direction: string, owed: number, due: number, loss: ?string}} payment
+ * @param {{direction: string, owed: number, due: number, undecided: number, loss: ?string}} payment
  */
-export function nextStep({ direction, owed, due, loss }) {
+export function nextStep({ direction, owed, due, undecided, loss }) {
+  if (direction === "in" && undecided > 0) return note("plain", "wait", t("undecided-in", { amount: money(undecided) }));
   if (direction !== "in" || owed === 0 || ["unpaid", "waived"].includes(loss ?? "")) return null;
   return note("plain", "wait", t(due > 0 ? "owed-due-in" : "owed-excused-in", { amount: money(owed) }));
 }

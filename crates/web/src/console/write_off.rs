@@ -1,4 +1,4 @@
-//! Reviewing the losses that the upgrade has written off.
+//! Deciding the losses from before the upgrade.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,16 +25,22 @@ struct WrittenOffLoss {
     payee: String,
     /// The cents that it failed to move.
     lost: u64,
-    /// The part of those that nobody owes.
+    /// The part of those that nobody repays.
     written_off: u64,
+    /// Whether a person has yet to say if that part was made good. Until then it is not written off, and its payee is told so.
+    undecided: bool,
     /// What an earlier version has sent the payee since the send's date, for whatever reason.
     granted_since: u64,
 }
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct StillOwed {
-    /// Each is the id of a send that is owed in full, or `ID=CENTS` if only so many cents of it are owed in all.
+    /// Each is the id of a send that is owed in full, or `ID=CENTS` if only so many cents of it are owed in all. The rest was made good.
+    #[serde(default)]
     still_owed: Vec<String>,
+    /// Whether every other undecided loss was made good.
+    #[serde(default)]
+    rest_made_good: bool,
 }
 
 /// The losses from before the upgrade that nobody repays, since an earlier version may have made them good
@@ -45,19 +51,20 @@ pub(super) struct StillOwed {
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<WrittenOffLosses>, Problem> {
     let losses = rejections(&console).await?;
     let all = console.handle.with(move |device| WrittenOff::all(device.lattice(), &losses)).await?;
-    let row = |WrittenOff { send, payee, lost, written_off, granted_since }| WrittenOffLoss {
+    let row = |WrittenOff { send, payee, lost, written_off, is_undecided, granted_since }| WrittenOffLoss {
         send: send.to_string(),
         payee: payee.to_string(),
         lost,
         written_off,
+        undecided: is_undecided,
         granted_since,
     };
     Ok(Json(WrittenOffLosses { losses: all.into_iter().map(row).collect() }))
 }
 
-/// Make some of those losses debts again
+/// Say which of those losses are still owed, and which were made good
 ///
-/// That cannot be undone. The same call can be made again.
+/// A debt cannot be undone. The same call can be made again.
 #[utoipa::path(post, path = "/v1/write-off", operation_id = "amend_write_off", responses(
     (status = 200, description = "What stays written off", body = WrittenOffLosses),
     (status = 403, description = "This is not the agency's node"),
@@ -69,9 +76,15 @@ pub(super) async fn amend(
     Json(request): Json<StillOwed>,
 ) -> Result<Json<WrittenOffLosses>, Problem> {
     console.require_agency()?;
-    let (decisions, losses) = (request.parse()?, rejections(&console).await?);
+    let (mut decisions, losses) = (request.parse()?, rejections(&console).await?);
     let amended = console.handle.with(move |device| {
-        let decided = still_owed(device.agency_record()?.lattice, &losses, &decisions);
+        let lattice = device.agency_record()?.lattice;
+        if request.rest_made_good {
+            for loss in WrittenOff::undecided(lattice, &losses) {
+                decisions.entry(loss.send).or_insert(Some(0));
+            }
+        }
+        let decided = still_owed(lattice, &losses, &decisions);
         device.amend_write_off(decided.map_err(|refusal| refuse(refusal, "not-written-off"))?);
         Ok::<_, Problem>(())
     });

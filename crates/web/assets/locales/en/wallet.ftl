@@ -257,6 +257,7 @@ repaid-withheld = You still lack { $missing }. A repayment of { $withheld } has 
 repaid-in-part = { $repaid } has been paid again. { $owed } is still owed.
 owed-due-in = They owe you { $amount }. Their phone pays it by itself when it has the money. If it does not come, tell the agency, which may pay you.
 owed-excused-in = They owe you { $amount }, and are waiting for that money themselves. Their phone passes it on when it comes. If it does not, tell the agency.
+undecided-in = The agency has yet to say whether you are still owed { $amount } for this. If you were never paid it, tell the agency.
 debt-due = You owe { $name } { $amount } for a rejected payment. It is paid by itself as soon as you have the money. Do not pay it again.
 debt-short = You owe { $name } { $amount }, because money paid to you was rejected. It is passed on by itself when you are repaid. You may also pay it now.
 debt-inherited-short = Your old account owes { $name } { $amount }.
