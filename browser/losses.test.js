@@ -17,7 +17,6 @@ async function sellOnBothBranches(t) {
   const lost = await drowned.payCode(await ask(till, "20"), 2000);
   await sees(till, ".banner h2", "Hand it over");
   await drowned.stop("SIGKILL");
-  await tap(till, "Done");
   const agency = await rig.phone(0, { peers: [await rig.ledger()] });
   const payer = await rig.phone(1, { peers: [agency] });
   await payer.ready();
@@ -66,7 +65,7 @@ test("a stall hands two conflicting notes to the agency, whose ruling has the sa
   await tap(till, "Tell the agency that this is unpaid");
   await sees(till, ".loss svg.qr");
   await shot(till, "contest-code");
-  const desk = await rig.open(agency.link.replace("/#", "/console#"), DESK);
+  const desk = await rig.open(rig.run(`page --console --data ${agency.data}`), DESK);
   await click(desk, "Compensation");
   await desk.getByLabel("The stall’s code").fill(await till.locator(".loss textarea").inputValue());
   await click(desk, "Read the code");

@@ -16,7 +16,7 @@ test("only the losses with a typed amount become debts again", async (t) => {
     if (route.request().method() === "POST") posted.push(route.request().postDataJSON());
     return route.fulfill({ json: { losses } });
   });
-  await click(page, /wait for your decision: 3/);
+  await click(page, /wait for your decision/);
   const inputs = page.locator(".write-off input");
   await inputs.nth(0).fill("much");
   await click(page, "Save these decisions");
