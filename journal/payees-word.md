@@ -31,7 +31,7 @@ Fetching the signature from other gateways would need a new request, and it may 
 
 ## The model
 It was extended first, with five directed cases and four planted bugs, each of which a case catches. `check_payees_words` is the property: a waived loser is never owed, and no other debt ends unless its payer or payee has named it, or ever after a ruling.
-800 economies from seed 0 passed (300 `restores`, 300 hostile, 200 `honest`), with 39 discharges by payees, 17 waivers and 14 rulings.
+1,200 `restores` economies from seed 1000 passed, and 400 hostile ones from 2000. They had 212 discharges by payees, 53 waivers and 26 rulings.
 
 ## Costs, and what remains
 - A stall that finds a seal while she is cut off keeps the loss against her limit until her discharge is final. Before, it ended at once.
