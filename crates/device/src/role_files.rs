@@ -28,7 +28,7 @@ pub(crate) struct ReadLog {
 /// A damaged log no longer shows that the wallet knows its owner's chain. Of the records after the damage, only those are
 /// kept that it needs as a witness. The others may rest on what was lost, and peers can give them back.
 pub(crate) fn read_log(disk: &mut impl Disk, network: &Network, name: &str) -> Result<ReadLog, Error> {
-    let Records { sound: mut records, dropped_bytes, after_damage } = RecordLog::read::<Record>(disk, name)?;
+    let Records { sound: mut records, dropped_bytes, after_damage, .. } = RecordLog::read::<Record>(disk, name)?;
     if records.first().is_some_and(|first| !first.is_of(network)) {
         return Err(Error::OtherNetwork);
     }

@@ -43,8 +43,9 @@ pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use registrar::{Certificate, KioskTerms};
 pub use rule::{
-    BlockStatus, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory,
-    Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Unclosable, Verdict, Winners, second_receive_among,
+    BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, Forcing, HeadKey,
+    Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint,
+    Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

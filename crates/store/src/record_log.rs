@@ -26,6 +26,8 @@ pub struct RecordLog<F> {
 
 /// What a file holds.
 pub struct Records<T> {
+    /// The version that began the file.
+    pub format: u32,
     /// The records before the first that is torn or damaged.
     pub sound: Vec<T>,
     /// How many bytes come after those.
@@ -76,7 +78,7 @@ impl<F: File> RecordLog<F> {
 
     /// The version that began the file.
     pub fn format(&self) -> u32 {
-        unframe(self.file.bytes()).map_or(FORMAT, |(format, _)| format)
+        format_of(self.file.bytes())
     }
 
     /// Adds records. After an error none was added.
@@ -142,6 +144,10 @@ fn write_draft(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()>
     file.sync()
 }
 
+fn format_of(bytes: &[u8]) -> u32 {
+    unframe(bytes).map_or(FORMAT, |(format, _)| format)
+}
+
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
     let (mut rest, mut sound) = (bytes, Vec::new());
     if let Some((format, after)) = unframe::<u32>(rest) {
@@ -164,7 +170,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
         None if !rest.is_empty() && last_mark(bytes).is_none() => Some(salvage(rest)).filter(|later| !later.is_empty()),
         None => None,
     };
-    Ok(Records { sound, dropped_bytes: rest.len(), after_damage })
+    Ok(Records { format: format_of(bytes), sound, dropped_bytes: rest.len(), after_damage })
 }
 
 /// The sound records among damaged bytes.

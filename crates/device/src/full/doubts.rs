@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Disputes, Lattice, Ref};
-use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
+use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
 use kestrel_sync::Timer;
 use kestrel_wallet::full::Lag;
 
@@ -12,6 +12,8 @@ use super::Full;
 use crate::Context;
 
 const FILE: &str = "disputes.log";
+/// Up to this format, a backlog was stored with a count of its blocks and no heads.
+const LAST_COUNTED_FORMAT: u32 = 10;
 
 /// See [`Lag::in_doubt`].
 type InDoubt = Option<(Ref, Ref)>;
@@ -26,13 +28,19 @@ pub(super) struct DoubtsFile {
     written_at: Option<Duration>,
 }
 
+fn read(disk: &mut impl Disk) -> Result<Option<(Disputes, InDoubt)>, Error> {
+    let mut records = RecordLog::read(disk, FILE)?;
+    if records.format > LAST_COUNTED_FORMAT {
+        return Ok(records.sound.pop());
+    }
+    let counted = RecordLog::read::<(CountedDisputes, InDoubt)>(disk, FILE)?.sound.pop();
+    Ok(counted.map(|(disputes, in_doubt)| (disputes.into(), in_doubt)))
+}
+
 impl DoubtsFile {
     /// Gives a lattice the disputes of the last run. A file that cannot be read must not stop the start.
     pub fn resume(disk: &mut impl Disk, lattice: &mut Lattice<impl BlockStore>) -> (Self, Lag) {
-        let records = RecordLog::read::<(Disputes, InDoubt)>(disk, FILE);
-        let Some((disputes, in_doubt)) = records.ok().and_then(|mut records| records.sound.pop()) else {
-            return Default::default();
-        };
+        let Ok(Some((disputes, in_doubt))) = read(disk) else { return Default::default() };
         lattice.resume_disputes(disputes);
         let lag = Lag::resumed(in_doubt.map(|(first, end)| (first, end.min(Ref(lattice.len())))));
         (Self { saved: (lattice.dispute_revision(), in_doubt), ..Self::default() }, lag)

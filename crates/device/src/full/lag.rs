@@ -131,6 +131,7 @@ impl<D: Disk> Full<D> {
     pub(super) fn review_lag(&mut self, cx: &Context<D>) {
         // After an equivocation no checkpoint counts, and every payment is risky in any case.
         if self.ledger.is_some() || self.lattice.equivocation().is_some() {
+            self.lattice.set_merging(false);
             if self.lattice.review_disputes() {
                 self.lattice.close_disputes();
             }
@@ -170,13 +171,11 @@ impl<D: Disk> Full<D> {
             watch.hearsay.give_back(earned);
         }
         let has_caught_up = (has_bundle || has_newest_checkpoint) && !is_merging && !is_overdue;
-        // With the ledger in reach, the next session may be left to the feed, and a sale waits for finality in any case.
-        // A bundle is not held to the count, since a small rest comes in a session that would never end the dispute.
-        let lacks_backlog =
-            || self.sessions.has_postponed_backlog() || !has_bundle && self.lattice.surely_lacks_backlog();
-        if has_caught_up && (is_connected || !lacks_backlog()) {
-            self.lattice.forget_backlog();
+        // A backlog whose holder has gone for good must not be remembered for ever.
+        if has_caught_up && is_connected {
+            self.lattice.drop_moot_backlogs();
         }
+        self.lattice.set_merging(is_merging);
         let has_disputes = self.lattice.review_disputes();
         let awaits_disputes = watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints);
         if has_disputes && !awaits_disputes {
@@ -191,9 +190,12 @@ impl<D: Disk> Full<D> {
         } else {
             watch.lag.give_up(Ref(self.lattice.len()));
         }
-        // A checkpoint does not bring the provisional blocks of a bundle that has stalled.
-        if has_caught_up && (is_connected || has_bundle || self.sessions.progress(clock.now()).is_none()) {
-            watch.lag.resolve();
+        // Neither a checkpoint nor another bundle need have brought the provisional blocks of a bundle that has stalled.
+        if has_caught_up
+            && (is_connected || self.sessions.progress(clock.now()).is_none())
+            && let Some(blocks) = watch.lag.resolve()
+        {
+            self.lattice.keep_in_dispute(blocks);
         }
         watch.lag.update(is_overdue || has_backlog, waits_from, is_described, awaits_disputes);
     }

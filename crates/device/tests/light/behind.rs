@@ -428,10 +428,10 @@ fn a_delivered_backlog_ends_its_dispute_though_an_earlier_link_is_still_unanswer
     mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
 }
 
-const NEIGHBOUR: usize = 4;
+pub const NEIGHBOUR: usize = 4;
 
 /// The node meets two peers with one backlog, to which `diverge` adds. It has begun to fetch the neighbour's.
-fn meet_two_with_one_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T) -> (Mesh, T) {
+pub fn meet_two_with_one_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T) -> (Mesh, T) {
     let mut mesh = Mesh::new("LFFlF");
     for node in [TOWN, NEIGHBOUR] {
         mesh.configure(node, Config { inline_bytes: 1024, ..Config::DEFAULT });
@@ -452,21 +452,21 @@ fn meet_two_with_one_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T) -> (Mesh, 
     (mesh, added)
 }
 
-fn spend_in_town(mesh: &mut Mesh) -> BlockId {
+pub fn spend_in_town(mesh: &mut Mesh) -> BlockId {
     let spent = mesh.town.pay(PAYER, STRANGER, BALANCE);
     mesh.publish_to(TOWN);
     spent
 }
 
 /// The neighbour's backlog is the town's and one block more. Both touch the neighbour's account.
-fn add_to_neighbours_backlog(mesh: &mut Mesh) {
+pub fn add_to_neighbours_backlog(mesh: &mut Mesh) {
     mesh.town.send(NEIGHBOUR, STRANGER, 2);
     mesh.publish_to(TOWN);
     mesh.publish_to(NEIGHBOUR);
     mesh.pay(NEIGHBOUR, STRANGER, 1);
 }
 
-fn await_neighbours_bundle(mesh: &mut Mesh) {
+pub fn await_neighbours_bundle(mesh: &mut Mesh) {
     mesh.within(60, |mesh| mesh[NODE].lattice().len() >= mesh[NEIGHBOUR].lattice().len());
 }
 
@@ -488,22 +488,19 @@ fn a_neighbours_bundle_of_about_the_same_size_does_not_pass_for_the_delivery_of_
 fn is_dispute_of_equal_backlogs_over(leaving: usize) -> bool {
     let (mut mesh, ()) = meet_two_with_one_backlog(|_| {});
     await_neighbours_bundle(&mut mesh);
-    assert!(mesh[NODE].lattice().dispute_revision().is_some());
+    assert!(mesh[NODE].lattice().disputes().additions >= 2);
     mesh.cut_off(leaving);
     mesh.wait(120);
     mesh[NODE].lattice().dispute_revision().is_none()
 }
 
-/// Nothing shows that the two backlogs are the same.
 #[test]
-#[should_panic(expected = "it is still in dispute")]
 fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_the_other_peer_leaves() {
     assert!(is_dispute_of_equal_backlogs_over(TOWN), "it is still in dispute");
 }
 
 #[test]
-#[should_panic(expected = "it is still in dispute")]
-fn so_does_it_though_the_peer_that_brought_it_leaves() {
+fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_its_own_peer_leaves() {
     assert!(is_dispute_of_equal_backlogs_over(NEIGHBOUR), "it is still in dispute");
 }
 
@@ -525,7 +522,7 @@ fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
 }
 
 /// The town's link breaks and the node is paid, and only then does the neighbour's bundle come.
-fn merge_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> (Mesh, BlockId) {
+pub fn merge_after_broken_link<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> (Mesh, BlockId) {
     let (mut mesh, _) = meet_two_with_one_backlog(diverge);
     mesh.meddle(|_, _, message| match message {
         Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
@@ -568,8 +565,7 @@ fn so_do_they_once_its_own_peer_has_come_back_with_a_small_rest() {
 }
 
 #[test]
-#[should_panic(expected = "spent money is accepted")]
-fn a_smaller_bundle_does_not_end_the_dispute_of_such_a_backlog() {
+fn a_smaller_bundle_does_not_end_the_dispute_of_a_backlog_whose_link_has_broken() {
     let diverge = |mesh: &mut Mesh| {
         add_to_towns_backlog(mesh);
         spend_in_town(mesh)

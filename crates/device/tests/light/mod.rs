@@ -37,6 +37,7 @@ mod light_witness;
 mod limits;
 mod losses;
 mod mixed_faults;
+mod named_heads;
 mod no_cure;
 mod offers;
 mod old_disk_new_key;

@@ -8,7 +8,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Lattice;
+use super::backlogs::{Backlog, Comparison, CountedBacklog, HeadKey, NamedHeads};
 use crate::{Acct, BlockStore, Ref, Verdict};
+
+/// So many peers' backlogs are told apart.
+const MOST_BACKLOGS: usize = 16;
+/// So many of their heads are kept, in 24 MB. The accounts of any more stay in dispute.
+const MOST_HEADS: usize = 1 << 21;
 
 /// A peer's word that an account's blocks may be rejected, from one sequence number on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,24 +31,31 @@ pub struct Dispute {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Disputes {
     open: BTreeMap<Acct, Dispute>,
-    backlog: Option<Backlog>,
     /// The same once their time has run out, each with the first block that it no longer covers.
     overdue: BTreeMap<Acct, (Dispute, Ref)>,
-    overdue_backlog: Option<(Backlog, Ref)>,
+    backlogs: Vec<Backlog>,
     revision: u64,
     /// How often a peer has added to them.
     pub additions: u64,
 }
 
-/// What reconciliations have shown of a backlog.
-#[derive(Serialize, Deserialize)]
-struct Backlog {
-    /// By account number, whether it has none of that account's blocks.
-    is_untouched: Vec<bool>,
-    /// The blocks from this number on were not compared with it.
-    mark: u32,
-    /// It has so many blocks that were not held below the mark.
-    blocks: u32,
+/// [`Disputes`] as format 10 stored them.
+#[derive(Deserialize)]
+pub struct CountedDisputes {
+    open: BTreeMap<Acct, Dispute>,
+    backlog: Option<CountedBacklog>,
+    overdue: BTreeMap<Acct, (Dispute, Ref)>,
+    overdue_backlog: Option<(CountedBacklog, Ref)>,
+    revision: u64,
+    additions: u64,
+}
+
+impl From<CountedDisputes> for Disputes {
+    fn from(old: CountedDisputes) -> Self {
+        let mut backlogs = Vec::from_iter(old.overdue_backlog.map(|(backlog, end)| backlog.upgrade(Some(end))));
+        backlogs.extend(old.backlog.map(|backlog| backlog.upgrade(None)));
+        Self { open: old.open, overdue: old.overdue, backlogs, revision: old.revision, additions: old.additions }
+    }
 }
 
 impl Dispute {
@@ -53,20 +66,6 @@ impl Dispute {
             has_rival: self.has_rival || other.has_rival,
             checkpoint: self.checkpoint.max(other.checkpoint),
         }
-    }
-}
-
-impl Backlog {
-    fn add(&mut self, other: &Self) {
-        self.is_untouched = self.is_untouched.iter().zip(&other.is_untouched).map(|(one, two)| *one && *two).collect();
-        let end = self.end().max(other.end());
-        self.mark = self.mark.min(other.mark);
-        self.blocks = end - self.mark;
-    }
-
-    /// A lattice that holds it has at least so many blocks.
-    fn end(&self) -> u32 {
-        self.mark.saturating_add(self.blocks)
     }
 }
 
@@ -82,10 +81,10 @@ impl<S: BlockStore> Lattice<S> {
         disputes.open.retain(|account, _| account.0 < accounts);
         disputes.overdue.retain(|account, _| account.0 < accounts);
         disputes.overdue.values_mut().for_each(|(_, end)| *end = len.min(*end));
-        disputes.overdue_backlog.iter_mut().for_each(|(_, end)| *end = len.min(*end));
-        for backlog in disputes.backlog.iter_mut().chain(disputes.overdue_backlog.as_mut().map(|(it, _)| it)) {
+        for backlog in &mut disputes.backlogs {
             backlog.is_untouched.truncate(accounts as usize);
-            backlog.mark = backlog.mark.min(len.0);
+            backlog.open_from = backlog.open_from.map(|first| len.min(first));
+            backlog.overdue = backlog.overdue.map(|(first, end)| (len.min(first), len.min(end)));
         }
         self.disputes = disputes;
         self.revise_disputes();
@@ -108,35 +107,84 @@ impl<S: BlockStore> Lattice<S> {
         known.is_none_or(|known| dispute.seq < known.seq)
     }
 
-    /// Notes that a peer's backlog has no block of these accounts, as of a reconciliation of the blocks below `mark`. A later
-    /// block of any other account may have a rival in it. It has so many `blocks` that were not among those.
-    pub fn note_backlog(&mut self, is_untouched: Vec<bool>, mark: u32, blocks: u32) {
-        let mut backlog = Backlog { is_untouched, mark, blocks };
-        if let Some(known) = &self.disputes.backlog {
-            backlog.add(known);
+    /// Notes a peer's large backlog. A later block of any account that it touches may have a rival in it.
+    pub fn note_backlog(&mut self, comparison: Comparison) {
+        let earlier = self.take_backlogs(|backlog, lattice| backlog.is_superseded_by(lattice, &comparison));
+        let mut backlog = Backlog::new(comparison);
+        earlier.iter().for_each(|earlier| backlog.take_over_from(earlier));
+        let backlogs = &mut self.disputes.backlogs;
+        backlogs.push(backlog);
+        if backlogs.len() > MOST_BACKLOGS {
+            let second = backlogs.remove(1);
+            backlogs[0].fold(&second);
         }
-        self.disputes.backlog = Some(backlog);
         self.disputes.additions += 1;
         self.revise_disputes();
     }
 
-    /// Whether too few blocks have come since for that backlog to be among them. That enough have come proves nothing.
-    pub fn surely_lacks_backlog(&self) -> bool {
-        let Disputes { backlog, overdue_backlog, .. } = &self.disputes;
-        let latest = backlog.as_ref().or(overdue_backlog.as_ref().map(|(backlog, _)| backlog));
-        latest.is_some_and(|backlog| self.len() < backlog.end())
+    /// Notes that a peer has little or nothing that is not held. If it has left a backlog's heads unnamed, that backlog shrinks to
+    /// the accounts of which it still has more. Says whether it should name their heads now.
+    pub fn note_rest_of_backlog(&mut self, comparison: Comparison) -> bool {
+        let mut earlier = self
+            .take_backlogs(|backlog, lattice| !backlog.is_named() && backlog.is_superseded_by(lattice, &comparison));
+        let Some(mut whole) = earlier.pop() else { return false };
+        self.revise_disputes();
+        if comparison.wanted == 0 {
+            return false;
+        }
+        earlier.iter().for_each(|other| whole.fold(other));
+        let mut rest = Backlog::new(comparison);
+        rest.is_untouched.iter_mut().zip(&whole.is_untouched).for_each(|(is_now, was)| *is_now |= was);
+        (rest.open_from, rest.overdue) = (whole.open_from, whole.overdue);
+        self.disputes.backlogs.push(rest);
+        true
     }
 
-    /// That backlog has come.
-    pub fn forget_backlog(&mut self) {
-        if self.disputes.backlog.is_some() || self.disputes.overdue_backlog.is_some() {
-            (self.disputes.backlog, self.disputes.overdue_backlog) = (None, None);
+    /// Takes the next part of the list of heads that has this key. Says whether more parts are awaited.
+    pub fn name_heads(&mut self, key: &HeadKey, part: NamedHeads) -> bool {
+        let backlogs = &mut self.disputes.backlogs;
+        let has_room = backlogs.iter().map(Backlog::heads).sum::<usize>() + part.heads.len() <= MOST_HEADS;
+        let Some(backlog) = backlogs.iter_mut().rfind(|backlog| backlog.awaits_names_under(key)) else { return false };
+        if !has_room || !backlog.add_names(part) {
+            return false;
+        }
+        let is_named = backlog.is_named();
+        self.revise_disputes();
+        !is_named
+    }
+
+    /// Notes whether a large bundle is arriving. A backlog's accounts are cleared one by one only while none is.
+    pub fn set_merging(&mut self, is_merging: bool) {
+        let (next, mut has_ended) = (Ref(self.len()), false);
+        for backlog in &mut self.disputes.backlogs {
+            has_ended |= backlog.follow_merge(is_merging, next);
+        }
+        if has_ended {
+            self.revise_disputes();
+        }
+    }
+
+    /// These blocks were held up while disputes were ignored. They stay so in the accounts that a backlog still has more of.
+    pub fn keep_in_dispute(&mut self, blocks: (Ref, Ref)) {
+        for backlog in self.disputes.backlogs.iter_mut().filter(|backlog| backlog.open_from.is_none()) {
+            backlog.add_overdue(Some(blocks));
+        }
+        self.disputes.additions += 1;
+        self.revise_disputes();
+    }
+
+    /// Drops the backlogs whose time has run out, and whose disputed blocks have all become final.
+    pub fn drop_moot_backlogs(&mut self) {
+        if !self.take_backlogs(Backlog::is_moot).is_empty() {
             self.revise_disputes();
         }
     }
 
     /// Says whether any dispute or backlog can still put a new block in dispute, and drops decided disputes as it meets them.
     pub fn review_disputes(&mut self) -> bool {
+        if !self.take_backlogs(Backlog::review).is_empty() {
+            self.revise_disputes();
+        }
         while let Some((account, (dispute, _))) = self.disputes.overdue.first_key_value()
             && !self.is_undecided(*account, dispute)
         {
@@ -150,22 +198,20 @@ impl<S: BlockStore> Lattice<S> {
             self.disputes.open.pop_first();
             self.revise_disputes();
         }
-        self.disputes.backlog.is_some()
+        self.disputes.backlogs.iter().any(|backlog| backlog.open_from.is_some())
     }
 
     /// The disputes have had their time, and may have been lies. The blocks that are in dispute stay so, and no later one will be.
     pub fn close_disputes(&mut self) {
         let end = Ref(self.len());
-        let Disputes { open, backlog, overdue, overdue_backlog, .. } = &mut self.disputes;
+        let Disputes { open, overdue, backlogs, .. } = &mut self.disputes;
         for (account, dispute) in std::mem::take(open) {
             let dispute = overdue.get(&account).map_or(dispute, |(known, _)| dispute.and(known));
             overdue.insert(account, (dispute, end));
         }
-        if let Some(mut backlog) = backlog.take() {
-            if let Some((known, _)) = overdue_backlog {
-                backlog.add(known);
-            }
-            *overdue_backlog = Some((backlog, end));
+        for backlog in backlogs {
+            let waited_from = backlog.open_from.take();
+            backlog.add_overdue(waited_from.map(|first| (first, end)));
         }
         self.revise_disputes();
     }
@@ -173,10 +219,13 @@ impl<S: BlockStore> Lattice<S> {
     /// While a backlog that has had its time is still on offer, it also reaches the new blocks of the accounts that it touches.
     pub fn set_backlog_on_offer(&mut self, is_on_offer: bool) {
         let len = Ref(self.len());
-        let Some((_, end)) = &mut self.disputes.overdue_backlog else { return };
-        let new_end = if is_on_offer { Ref(u32::MAX) } else { len.min(*end) };
-        if *end != new_end {
+        let mut has_changed = false;
+        for (_, end) in self.disputes.backlogs.iter_mut().filter_map(|backlog| backlog.overdue.as_mut()) {
+            let new_end = if is_on_offer { Ref(u32::MAX) } else { len.min(*end) };
+            has_changed |= *end != new_end;
             *end = new_end;
+        }
+        if has_changed {
             self.disputes.additions += 1;
             self.revise_disputes();
         }
@@ -185,7 +234,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Drops what peers have said since [`Lattice::close_disputes`], so that a liar cannot stop trade by repeating it.
     pub fn ignore_new_disputes(&mut self) {
         self.disputes.open.clear();
-        self.disputes.backlog = None;
+        self.disputes.backlogs.iter_mut().for_each(|backlog| backlog.open_from = None);
         self.revise_disputes();
     }
 
@@ -194,21 +243,17 @@ impl<S: BlockStore> Lattice<S> {
         if self.dispute_revision().is_none() || self.status(at).is_final || self.status(at).verdict == Verdict::Lost {
             return false;
         }
-        let (fields, Disputes { open, backlog, overdue, overdue_backlog, .. }) = (self.fields(at), &self.disputes);
+        let (fields, Disputes { open, overdue, backlogs, .. }) = (self.fields(at), &self.disputes);
         let is_named = |dispute: &Dispute| fields.seq >= dispute.seq && self.is_undecided(fields.account, dispute);
-        let is_uncompared = |backlog: &Backlog| {
-            at.0 >= backlog.mark && backlog.is_untouched.get(fields.account.0 as usize) != Some(&true)
-        };
         open.get(&fields.account).is_some_and(is_named)
             || overdue.get(&fields.account).is_some_and(|(dispute, end)| at < *end && is_named(dispute))
-            || backlog.as_ref().is_some_and(is_uncompared)
-            || overdue_backlog.as_ref().is_some_and(|(backlog, end)| at < *end && is_uncompared(backlog))
+            || backlogs.iter().any(|backlog| backlog.covers(at) && backlog.awaits(self, fields.account))
     }
 
     /// None if no block is in dispute. Otherwise it changes whenever one that is held may have become so.
     pub fn dispute_revision(&self) -> Option<u64> {
-        let Disputes { open, backlog, overdue, overdue_backlog, revision, .. } = &self.disputes;
-        let has_none = open.is_empty() && overdue.is_empty() && backlog.is_none() && overdue_backlog.is_none();
+        let Disputes { open, overdue, backlogs, revision, .. } = &self.disputes;
+        let has_none = open.is_empty() && overdue.is_empty() && backlogs.is_empty();
         if has_none { None } else { Some(*revision) }
     }
 
@@ -228,6 +273,13 @@ impl<S: BlockStore> Lattice<S> {
     pub fn is_undecided(&self, account: Acct, dispute: &Dispute) -> bool {
         self.last_checkpoint().0 < dispute.checkpoint
             || dispute.has_rival && self.at_seq(account, dispute.seq).nth(1).is_none()
+    }
+
+    fn take_backlogs(&mut self, mut is_taken: impl FnMut(&mut Backlog, &Self) -> bool) -> Vec<Backlog> {
+        let mut backlogs = std::mem::take(&mut self.disputes.backlogs);
+        let taken = backlogs.extract_if(.., |backlog| is_taken(backlog, self)).collect();
+        self.disputes.backlogs = backlogs;
+        taken
     }
 
     fn revise_disputes(&mut self) {

@@ -4,6 +4,7 @@
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
+mod backlogs;
 mod chain;
 mod checkpoints;
 mod claims;
@@ -34,6 +35,7 @@ mod winner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
+pub use backlogs::{Comparison, HeadKey, NamedHead, NamedHeads};
 use chain::WinnerChain;
 pub use chain::Winners;
 use checkpoints::Checkpoints;
@@ -41,7 +43,7 @@ pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
 pub use conflicts::second_receive_among;
 use counts::Counts;
-pub use disputes::{Dispute, Disputes};
+pub use disputes::{CountedDisputes, Dispute, Disputes};
 pub use estates::{EstateProposal, Estates, Unclosable};
 use lien::Lien;
 pub use outcome::Outcome;

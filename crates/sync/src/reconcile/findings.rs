@@ -6,7 +6,7 @@ use kestrel_lattice::{Acct, BlockStore, Fields, Lattice, Ref};
 
 use super::frame::{Confirm, Hello, Start};
 use super::view::View;
-use super::{Error, Outcome};
+use super::{Error, Lead, Outcome};
 use crate::MissingSet;
 use crate::bundle::NextCheckpoints;
 
@@ -26,6 +26,9 @@ pub(super) struct Findings {
     pub fork_points: Vec<Ref>,
     /// [`Outcome::is_untouched`], but for the peer's rivals.
     pub is_untouched: Vec<bool>,
+    /// [`Outcome::our_leads`] by slot, each with its height, but for our rivals.
+    pub our_leads: Vec<(usize, u32)>,
+    pub their_leads: Vec<Lead>,
     /// [`Confirm::forked`], by slot.
     pub forked: Vec<(usize, u32)>,
 }
@@ -118,7 +121,21 @@ impl Findings {
         }
         self.fork_points.sort_unstable();
         let wanted = peer.blocks.saturating_sub(confirm.blocks);
-        (confirm, Outcome { missing, wanted, fork_points: self.fork_points, is_untouched: self.is_untouched }, listing)
+        self.our_leads.extend(self.forked.iter().map(|(slot, _)| (*slot, 0)));
+        // The sort is stable, so a lead that has a height is the one to stay.
+        self.our_leads.sort_by_key(|(slot, _)| *slot);
+        self.our_leads.dedup_by_key(|(slot, _)| *slot);
+        let outcome = Outcome {
+            missing,
+            wanted,
+            fork_points: self.fork_points,
+            is_untouched: self.is_untouched,
+            peer_blocks: peer.blocks,
+            key: view.key,
+            our_leads: self.our_leads.into_iter().map(|(slot, height)| view.lead(slot, height)).collect(),
+            their_leads: self.their_leads,
+        };
+        (confirm, outcome, listing)
     }
 
     /// The blocks that have bits and are not deferred. There are at most `count`.

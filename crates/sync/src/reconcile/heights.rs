@@ -175,7 +175,10 @@ impl Heights {
         let mut suspects = Vec::new();
         findings.is_untouched = vec![false; lattice.store().addresses() as usize];
         for (index, slot) in self.slots.iter().enumerate() {
-            if !slot.may_be_longer_at_peer() {
+            findings.our_leads.extend(slot.our_lead().map(|height| (index, height)));
+            if slot.may_be_longer_at_peer() {
+                findings.their_leads.push(view.lead(index, slot.ours));
+            } else {
                 view.accounts(lattice, index).for_each(|account| findings.is_untouched[account.0 as usize] = true);
             }
             if slot.is_suspect() {
@@ -231,6 +234,16 @@ impl Slot {
 
     fn may_be_longer_at_peer(&self) -> bool {
         if self.is_suspect() { self.theirs > self.ours } else { self.they_changed }
+    }
+
+    /// The peer's height, if it finds that the slot may be longer here. It is 0 if the peer lacks the account.
+    fn our_lead(&self) -> Option<u32> {
+        match self.base {
+            Base::OnlyOurs => Some(0),
+            _ if self.is_suspect() && self.ours > self.theirs => Some(self.theirs),
+            _ if !self.is_suspect() && self.we_changed => Some(self.base_height),
+            _ => None,
+        }
     }
 
     /// Whether it is a suspect whose height the asker has yet to give.

@@ -23,7 +23,7 @@ mod view;
 
 pub use frame::Message;
 use frame::Reassembly;
-use kestrel_lattice::{BlockStore, Lattice, Ref};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 use states::{Context, Opening, State};
 
@@ -83,6 +83,25 @@ pub struct Outcome {
     /// By account number, whether the peer is known to have no block of that account that we lack. It is empty if the two
     /// ends are level.
     pub is_untouched: Vec<bool>,
+    /// How many blocks the peer holds.
+    pub peer_blocks: u32,
+    /// The reconciliation's key.
+    pub key: Key,
+    /// The accounts of which the peer lacks blocks, in order of address.
+    pub our_leads: Vec<Lead>,
+    /// Those of the peer's [`Outcome::our_leads`] that have a height.
+    pub their_leads: Vec<Lead>,
+}
+
+/// An account of which one end has blocks that the other lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Lead {
+    /// Its number at this end.
+    pub account: Acct,
+    /// Its height at the end that lacks them, if the flags and heights have shown the lead to both ends. Otherwise 0.
+    pub height: u32,
+    /// Whether it also stands for another account with the same prefix.
+    pub has_twin: bool,
 }
 
 /// One end of a reconciliation. It is about the blocks below a mark, so the lattice may grow meanwhile.
@@ -159,10 +178,10 @@ impl Reconciliation {
         Ok(self.take_messages())
     }
 
-    /// What [`Outcome::wanted`] will be, unless the ends disagree. It is known half a round trip before the outcome.
-    pub fn wanted(&self) -> Option<u32> {
-        match self.state.as_ref()? {
-            State::Confirm(_, outcome) | State::Done(outcome) => Some(outcome.wanted),
+    /// What the outcome will be, unless the ends disagree, but for the peer's rivals. It is known half a round trip earlier.
+    pub fn forecast(&mut self) -> Option<&mut Outcome> {
+        match self.state.as_mut()? {
+            State::Confirm(_, outcome) | State::Done(outcome) => Some(outcome),
             _ => None,
         }
     }

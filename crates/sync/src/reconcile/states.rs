@@ -207,7 +207,7 @@ impl Context {
         let (ours, theirs) = (self.view.len(), self.peer.slots as usize);
         if is_same {
             let missing = MissingSet { mark: self.view.mark, checkpoint: self.peer.checkpoint, ..Default::default() };
-            Some(State::Done(Outcome { missing, ..Outcome::default() }))
+            Some(State::Done(Outcome { missing, peer_blocks: self.peer.blocks, ..Outcome::default() }))
         } else if account_list::is_far_smaller(ours, theirs) {
             self.out.push(Frame::List(account_list::list(&self.view)));
             Some(State::ListReply)

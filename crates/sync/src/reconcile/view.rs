@@ -6,8 +6,8 @@ use std::num::NonZeroU32;
 use kestrel_lattice::{Acct, BlockStore, Lattice, Ref, Winners};
 use siphasher::sip::SipHasher13;
 
-use super::Key;
 use super::frame::Start;
+use super::{Key, Lead};
 
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
@@ -18,6 +18,7 @@ pub(super) struct View {
     pub mark: u32,
     /// How many blocks are held below it.
     pub blocks: u32,
+    pub key: Key,
     hasher: SipHasher13,
     slots: Vec<Slot>,
     /// The tips of so many slots have their fingerprints.
@@ -51,7 +52,8 @@ impl View {
     /// It is of no use until [`View::hash_tips`] has said that it is done.
     pub fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32) -> Self {
         let blocks = mark - lattice.void_blocks_below(mark);
-        let mut view = Self { mark, blocks, hasher: SipHasher13::new_with_key(&key), slots: Vec::new(), hashed: 0 };
+        let mut view =
+            Self { mark, blocks, key, hasher: SipHasher13::new_with_key(&key), slots: Vec::new(), hashed: 0 };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));
@@ -108,6 +110,10 @@ impl View {
 
     pub fn find(&self, prefix: u64) -> Option<usize> {
         self.slots.binary_search_by_key(&prefix, |slot| slot.prefix).ok()
+    }
+
+    pub fn lead(&self, slot: usize, height: u32) -> Lead {
+        Lead { account: self.slots[slot].account, height, has_twin: self.slots[slot].twins }
     }
 
     /// The first bytes of a slot's prefix, which hardly any other slot shares.

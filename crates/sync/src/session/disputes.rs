@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Acct, Address, BlockStore, Dispute};
+use kestrel_lattice::{Acct, Address, BlockStore, Comparison, Dispute};
 use serde::{Deserialize, Serialize};
 
+use super::heads::Listener;
 use super::machine::Download;
 use super::{Context, Message, Sessions};
-use crate::reconcile::Outcome;
+use crate::reconcile::{Lead, Outcome};
 use crate::transfer::PieceStore;
 use crate::{Meter, Peer, Role, Timer};
 
@@ -38,13 +39,12 @@ pub struct DisputeList {
     pub blocks: Vec<([u8; 8], u32)>,
 }
 
-/// What a reconciliation has shown of a large backlog that we lack.
+/// What a reconciliation has shown of the blocks that we lack.
 pub(super) struct Description {
     forked: BTreeMap<Acct, u32>,
     checkpoint: u64,
-    is_untouched: Vec<bool>,
-    mark: u32,
-    blocks: u32,
+    comparison: Comparison,
+    leads: Vec<Lead>,
 }
 
 /// Disputes that differ only in their blocks.
@@ -75,13 +75,19 @@ impl Default for Disputes {
 }
 
 impl Description {
-    pub fn take_from(outcome: &mut Outcome) -> Self {
+    pub fn take_from(peer: Address, outcome: &mut Outcome) -> Self {
         Self {
             forked: outcome.missing.forked.clone(),
             checkpoint: outcome.missing.checkpoint,
-            is_untouched: std::mem::take(&mut outcome.is_untouched),
-            mark: outcome.missing.mark,
-            blocks: outcome.wanted,
+            comparison: Comparison {
+                peer,
+                peer_blocks: outcome.peer_blocks,
+                wanted: outcome.wanted,
+                mark: outcome.missing.mark,
+                is_untouched: std::mem::take(&mut outcome.is_untouched),
+                key: outcome.key,
+            },
+            leads: std::mem::take(&mut outcome.their_leads),
         }
     }
 }
@@ -137,25 +143,30 @@ impl<D: PieceStore> Sessions<D> {
 
     /// Whether such a peer has yet to answer our request for its backlog.
     pub fn awaits_described_answer(&self) -> bool {
-        let mut sessions = self.links.values().map(|link| &link.session).filter(|it| self.has_described(&it.address));
-        sessions.any(|session| matches!(session.download, Download::Missing(_) | Download::Requested(..)))
-    }
-
-    /// Whether we have declined such a backlog, as when another peer's bundle brings most of it. The next session fetches the rest.
-    pub fn has_postponed_backlog(&self) -> bool {
         let mut links = self.disputes.described.values().filter_map(|peer| self.links.get(peer));
-        links.any(|link| link.session.has_declined)
+        links.any(|link| matches!(link.session.download, Download::Missing(_) | Download::Requested(..)))
     }
 
-    pub(super) fn describe_backlog<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, backlog: Description) {
+    pub(super) fn note_description<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, shown: Description) {
         if self.role.anchors() {
             return;
         }
-        let (source, until) = (self.links[&peer].session.address, cx.clock.now() + Timer::ClaimedCheckpoints.period());
+        let Description { forked, checkpoint, comparison, leads } = shown;
+        let listener = Listener::new(comparison.key, leads);
+        if comparison.wanted as usize <= cx.config.large_blocks {
+            if cx.lattice.note_rest_of_backlog(comparison) {
+                self.link(peer).session.listener = Some(listener);
+            }
+            return;
+        }
+        let (source, until) = (comparison.peer, cx.clock.now() + Timer::ClaimedCheckpoints.period());
+        self.link(peer).session.listener = Some(listener);
         self.disputes.described.insert(source, peer);
-        cx.lattice.note_backlog(backlog.is_untouched, backlog.mark, backlog.blocks);
-        let blocks = backlog.forked.into_iter().collect();
-        self.note_disputes(cx, Batch { checkpoint: backlog.checkpoint, has_rival: true, blocks, source, until });
+        cx.lattice.note_backlog(comparison);
+        self.note_disputes(
+            cx,
+            Batch { checkpoint, has_rival: true, blocks: forked.into_iter().collect(), source, until },
+        );
     }
 
     /// Tells a full node that has just linked up of the disputes that are still open.
@@ -187,30 +198,13 @@ impl<D: PieceStore> Sessions<D> {
     }
 
     /// Forgets the descriptions once no bundle of those peers' is expected. By the time that they are back, they may have more.
-    pub(super) fn review_descriptions<S: BlockStore>(&mut self, cx: &mut Context<S>) {
-        let is_downloading = |address: &Address| {
-            let mut sessions = self.links.values().map(|link| &link.session);
-            sessions.any(|session| session.address == *address && !matches!(session.download, Download::Idle))
+    pub(super) fn review_descriptions<S: BlockStore>(&mut self, cx: &Context<S>) {
+        // Only the link that was asked counts. Another to that peer may be dead, and never answer.
+        let is_downloading = |(address, peer): (&Address, &Peer)| {
+            self.links.get(peer).is_some_and(|link| !matches!(link.session.download, Download::Idle))
                 || self.transfers.packers_awaited().any(|packer| packer == *address) && self.expects_bundle(cx.clock)
         };
-        // Only the link that was asked counts. Another to that peer may be new and have no failures, or be dead and never answer.
-        let has_delivered = |(address, peer): (&Address, &Peer)| {
-            let Some(link) = self.links.get(peer) else { return false };
-            matches!(link.session.download, Download::Idle)
-                && !link.session.has_declined
-                && link.trigger.failures == 0
-                && !self.transfers.packers_awaited().any(|packer| packer == *address)
-        };
-        let is_postponed = self.has_postponed_backlog() && cx.lattice.dispute_revision().is_some();
-        let described = &self.disputes.described;
-        if described.is_empty() || self.is_admitting {
-            return;
-        }
-        if described.iter().all(has_delivered) {
-            cx.lattice.forget_backlog();
-            self.disputes.described.clear();
-        } else if !described.keys().any(is_downloading) && !is_postponed {
-            // A broken link or a stalled bundle brings nothing, so the accounts that the backlog touches stay in dispute.
+        if !self.is_admitting && !self.disputes.described.iter().any(is_downloading) {
             self.disputes.described.clear();
         }
     }

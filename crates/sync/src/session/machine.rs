@@ -34,6 +34,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockStore};
 
 use super::disputes::{self, Description};
+use super::heads::{HeadList, Listener, Namer};
 use super::message::{Delivery, Frame, Message, Request};
 use super::pack::{Offer, Packed};
 use super::{Context, forks};
@@ -65,8 +66,9 @@ pub(super) struct Session {
     pub counted: u64,
     /// Whether either end has withheld blocks in the latest session.
     pub has_withheld: bool,
-    /// Whether our last request was for nothing, though we lacked blocks. Another session then follows.
-    pub has_declined: bool,
+    /// The heads that the peer may ask for, and those that we are asking it for.
+    namer: Option<Namer>,
+    pub listener: Option<Listener>,
     /// Open while the next move is the peer's.
     next_frame: Requests<()>,
 }
@@ -159,7 +161,8 @@ impl Session {
             capped,
             counted: 0,
             has_withheld,
-            has_declined: false,
+            namer: None,
+            listener: None,
             next_frame,
         }
     }
@@ -201,16 +204,17 @@ impl Session {
         messages.into_iter().for_each(|message| self.send(cx, Frame::Reconcile(message)));
     }
 
-    /// Joins the session that the peer has started.
-    pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Result<(), Unexpected> {
-        let Phase::Invited { early, .. } = std::mem::take(&mut self.phase) else { return Ok(()) };
+    /// Joins the session that the peer has started, and returns the messages that have waited for that.
+    pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Vec<reconcile::Message> {
+        let Phase::Invited { early, .. } = std::mem::take(&mut self.phase) else { return Vec::new() };
         self.begin(cx, mark, Reconciliation::follow(mark), false);
-        early.into_iter().try_for_each(|message| self.reconcile(cx, Some(message)).map(drop))
+        early
     }
 
     /// Leaves the current session, and awaits nothing more of it. A bundle that is on its way in carries on.
     pub fn reset(&mut self, id: u32) {
         (self.id, self.phase, self.upload) = (id, Phase::Idle, Upload::Idle);
+        (self.namer, self.listener) = (None, None);
         if let Download::Missing(_) | Download::Requested(..) = self.download {
             self.download = Download::Idle;
         }
@@ -257,7 +261,7 @@ impl Session {
     }
 
     /// Takes the peer's message, or with none reads a slice of the archive. Returns what the reconciliation has shown, if it
-    /// has ended and we lack a large backlog.
+    /// has ended.
     pub fn reconcile<S: BlockStore>(
         &mut self,
         cx: &mut Context<S>,
@@ -281,17 +285,28 @@ impl Session {
             tracing::debug!(link = self.peer.0, "a reconciliation failed: {error}");
             Unexpected
         })?;
-        let wanted = reconciliation.wanted().filter(|_| !std::mem::replace(has_counted, true));
+        let (mut wanted, mut short_list) = (None, None);
+        if !*has_counted && let Some(forecast) = reconciliation.forecast() {
+            (wanted, *has_counted) = (Some(forecast.wanted), true);
+            if !Role::of(cx.lattice.network(), &self.address).anchors() {
+                let leads = std::mem::take(&mut forecast.our_leads);
+                let namer = self.namer.insert(Namer::new(cx.lattice, forecast.key, self.mark, leads));
+                // So a contact that ends with the warnings has also said what ends them.
+                if forecast.missing.blocks.len() > cx.config.large_blocks {
+                    short_list = namer.if_short(cx.lattice);
+                }
+            }
+        }
         let outcome = reconciliation.take_outcome();
         replies.into_iter().for_each(|reply| self.send(cx, Frame::Reconcile(reply)));
+        short_list.into_iter().for_each(|list| cx.send(self.peer, Message::Heads(self.id, list)));
         match (wanted, self.download) {
             (Some(blocks), Download::Idle) => self.download = Download::Missing(blocks),
             (Some(_), _) => self.send(cx, Frame::Request(Request::Nothing)),
             (None, _) => {}
         }
         let Some(mut outcome) = outcome else { return Ok(None) };
-        let description =
-            (outcome.wanted as usize > cx.config.large_blocks).then(|| Description::take_from(&mut outcome));
+        let description = Description::take_from(self.address, &mut outcome);
         // At the peak the feed brings a large bundle's worth in nine seconds, and a large bundle calls for another session.
         let fed = outcome.missing.advance_to(cx.lattice, self.counted);
         if fed > 0 {
@@ -319,7 +334,31 @@ impl Session {
         if let Some(request) = early_request {
             self.hear_request(cx, request)?;
         }
-        Ok(description)
+        Ok(Some(description))
+    }
+
+    pub fn ask_for_heads<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        for _ in 0..self.listener.as_mut().map_or(0, Listener::take_wants) {
+            cx.send(self.peer, Message::WantHeads(self.id));
+        }
+    }
+
+    pub fn name_heads<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        let Some(namer) = &mut self.namer else { return };
+        let (list, is_last) = namer.next_part(cx.lattice);
+        cx.send(self.peer, Message::Heads(self.id, list));
+        if is_last {
+            self.namer = None;
+        }
+    }
+
+    /// After a part that makes no sense, the rest of the accounts stay in dispute until another session names their heads.
+    pub fn hear_heads<S: BlockStore>(&mut self, cx: &mut Context<S>, list: &HeadList) {
+        let Some(listener) = self.listener.as_mut().filter(|listener| listener.awaits(list)) else { return };
+        let has_more = listener.read(cx.lattice, list).is_some_and(|part| cx.lattice.name_heads(&listener.key, part));
+        if !has_more {
+            self.listener = None;
+        }
     }
 
     /// The download will be complete without so many of the blocks that we lack.
@@ -368,7 +407,6 @@ impl Session {
     /// Says whether to send the blocks that we lack.
     pub fn request<S: BlockStore>(&mut self, cx: &mut Context<S>, blocks: u32, request: Request) {
         let is_wanted = request != Request::Nothing;
-        self.has_declined = !is_wanted && blocks > 0;
         self.download = if is_wanted { Download::Requested(blocks, cx.clock.now()) } else { Download::Idle };
         self.send(cx, Frame::Request(request));
     }

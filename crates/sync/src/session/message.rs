@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::carry::{Advert, Path};
 use super::disputes::DisputeList;
+use super::heads::HeadList;
 use crate::cap::Capped;
 use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
@@ -31,6 +32,10 @@ pub enum Message {
     Capped(#[serde(deserialize_with = "at_most::<_, _, { Capped::MOST }>")] Vec<Address>),
     /// These blocks may be rejected by a backlog that I have, or have heard of.
     Disputes(DisputeList),
+    /// Send the next part of your heads, in the accounts of which the session with this number has found me to lack blocks.
+    WantHeads(u32),
+    /// That part.
+    Heads(u32, HeadList),
 }
 
 /// What a peer needs to know in order to tell when a session is due.

@@ -33,6 +33,7 @@ impl<D: PieceStore> Sessions<D> {
             self.follow_transfer(cx, peer);
             self.start_or_join(cx, peer, digest);
             self.request(cx, peer);
+            self.link(peer).session.ask_for_heads(cx);
             self.begin_packing(cx, peer);
         }
         self.review_descriptions(cx);
@@ -163,7 +164,7 @@ impl<D: PieceStore> Sessions<D> {
                 _ => Asker::Both,
             };
             session.start(cx, mark, key, asker);
-        } else if session.join(cx, mark).is_err() {
+        } else if self.join(cx, peer, mark).is_err() {
             self.abort(cx, peer);
         }
         if self.links[&peer].session.is_reading() {

@@ -2,6 +2,7 @@
 
 mod cheats;
 mod golden;
+mod heads;
 mod world;
 
 use kestrel_lattice::Ref;
@@ -279,7 +280,10 @@ fn a_small_difference_is_found_in_two_and_a_half_round_trips() {
             wire.deliver(&ends, end).unwrap();
         }
         crossings += 1;
-        assert!(crossings < 4 || wire.sides.iter().all(|side| side.wanted().is_some()));
+        assert!(crossings < 4 || wire.sides.iter_mut().all(|side| side.forecast().is_some()));
     }
-    assert_eq!((crossings, wire.sides.map(|side| side.wanted())), (5, [Some(200), Some(300)]));
+    assert_eq!(
+        (crossings, wire.sides.map(|mut side| side.forecast().map(|it| it.wanted))),
+        (5, [Some(200), Some(300)])
+    );
 }

@@ -63,9 +63,11 @@ impl Lag {
         Self { unresolved, ..Self::default() }
     }
 
-    /// The blocks that it has waited for have come.
-    pub fn resolve(&mut self) {
+    /// The bundles and checkpoints that it has waited for have come. Returns the blocks that were [in doubt](Lag::in_doubt).
+    pub fn resolve(&mut self) -> Option<(Ref, Ref)> {
+        let blocks = self.unresolved;
         self.change_to(Self { unresolved: None, ..*self });
+        blocks
     }
 
     /// Whether a payment cannot pass its check, since the missing blocks may have spent its money. A payment that was claimed
