@@ -34,11 +34,13 @@ impl<D: Disk> Device<D> {
             full.extend_wait_to(account.owner.awaiting_finality());
             full.share_lag();
         }
-        if self.full().is_some_and(|full| full.are_doubts_due(&self.cx))
-            && self.keep_all()
-            && let Some(full) = self.role.full_mut()
-        {
-            full.save_doubts(&mut self.cx);
+        if self.full().is_some_and(|full| full.are_doubts_due(&self.cx)) {
+            let is_durable = self.keep_all();
+            let full = self.role.full_mut().expect("it was just read");
+            if is_durable {
+                full.save_doubts(&mut self.cx);
+            }
+            full.mark_unsaved_doubts(&mut self.cx);
         }
     }
 

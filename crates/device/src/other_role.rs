@@ -32,6 +32,8 @@ pub(crate) struct OtherRole {
     pub losses: BTreeMap<BlockId, Loss>,
     /// Its warnings, until this role has taken them.
     pub warnings: Warnings,
+    /// Whether a light wallet ran last, and [`LightWallet::awaits_backlog`].
+    pub awaits_backlog: bool,
     /// A lattice's proofs of its conflicts, until the light wallet has taken them.
     pub conflicts: Vec<(Conflict, Evidence)>,
 }
@@ -64,11 +66,18 @@ pub(crate) fn check_light_log(
         tried: None,
         losses: losses(&wallet, &identity.address()),
         warnings: warnings::of_wallet(&wallet),
+        awaits_backlog: !has_run_as_full_node(disk)? && wallet.awaits_backlog(),
         conflicts: Vec::new(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
     })
+}
+
+/// Every start of a full node makes this file. It is only a cache, so its absence can say that a light wallet has since been
+/// allowed to start, and has got as far as the block log.
+fn has_run_as_full_node(disk: &impl Disk) -> Result<bool, Error> {
+    Ok(disk.names()?.iter().any(|name| name == ROOTS_FILE))
 }
 
 fn losses(wallet: &LightWallet, owner: &Address) -> BTreeMap<BlockId, Loss> {
@@ -116,9 +125,7 @@ pub(crate) fn check_block_log(
     network: &Network,
     identity: &Identity,
 ) -> Result<OtherRole, Error> {
-    // Every start of a full node makes this file. It is only a cache, so its absence can say that the check has passed,
-    // and that the light wallet has since got as far as the block log.
-    if !disk.names()?.iter().any(|name| name == ROOTS_FILE) {
+    if !has_run_as_full_node(disk)? {
         return Ok(OtherRole::default());
     }
     let (mut other, owner) = (OtherRole::default(), identity.address());

@@ -9,11 +9,11 @@
 
 use std::io;
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_light::LightWallet;
 use kestrel_proof::Conflict;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
-use kestrel_wallet::advice::Warnings;
+use kestrel_wallet::advice::{RejectedBy, Warnings};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ enum Record {
     Outdated(BlockId, u64),
     Conflict(Conflict),
     Unanswered(BlockId),
+    Rejected(BlockId, RejectedBy),
 }
 
 fn file_name(owner: &Address) -> String {
@@ -36,6 +37,8 @@ fn file_name(owner: &Address) -> String {
 /// What a light wallet or a stand-in knows against payments.
 pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     let mut warnings = Warnings { conflicts: wallet.conflicts().collect(), ..Warnings::default() };
+    let by = RejectedBy { checkpoint: wallet.held().last_root(), new_keys: wallet.held().network().successors().len() };
+    warnings.rejected.extend(wallet.forgotten_rejections().map(|send| (send, by)));
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
         let trace = wallet.view().trace(send);
@@ -59,6 +62,7 @@ pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
             Record::Conflict(conflict) => _ = warnings.conflicts.insert(conflict),
             Record::Failed(send) => _ = warnings.failed.insert(send),
             Record::Unanswered(send) => _ = warnings.unanswered.insert(send),
+            Record::Rejected(send, by) => _ = warnings.rejected.insert(send, by),
             Record::Outdated(send, number) => _ = warnings.outdated.insert(send, number),
         }
     }
@@ -77,6 +81,7 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     records.extend(all.failed.into_iter().map(Record::Failed));
     records.extend(all.unanswered.into_iter().map(Record::Unanswered));
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
+    records.extend(all.rejected.into_iter().map(|(send, by)| Record::Rejected(send, by)));
     let Ok((mut log, _)) = RecordLog::open::<Record>(disk, file_name(owner)) else { return Ok(false) };
     match log.replace(disk, &records) {
         Ok(()) => Ok(true),

@@ -93,7 +93,7 @@ impl Claims {
         }
         for send in self.withheld.iter().take(FEW_WITHHELD) {
             if view.trace(send).check == Check::Unanswered {
-                self.doubts.note(view, *send, Check::Unanswered);
+                self.doubts.note(view.basis(send), *send, Check::Unanswered);
             }
         }
     }
@@ -140,7 +140,7 @@ impl Claims {
             // A delay that no node has spoken of is for a backlog, which may never come.
             let is_backlog = |check| check == Check::Delayed && view.basis(&send) == Basis::Nothing;
             if trace.is_some_and(|trace| trace.check == Check::Unanswered || is_backlog(trace.check)) {
-                self.doubts.note(view, send, Check::Unanswered);
+                self.doubts.note(view.basis(&send), send, Check::Unanswered);
             }
             match trace {
                 Some(trace) if !is_safe_to_claim(&trace) => {

@@ -86,13 +86,11 @@ fn an_heir_repays_no_more_than_she_has_finally_inherited() {
     }
 }
 
-/// A delivered backlog stays in dispute until an older bundle of its packer's is given up. And a check that is delayed for a
-/// kiosk's word on the sources becomes unchecked just after a link has gone. The third seed is not traced.
+/// Directed: `a_dispute_ends_with_its_blocks…` and `a_restart_ends_no_dispute_that_a_full_disk…` in
+/// `device/tests/light/behind.rs`, and `her_own_claim_does_not_end…` in `cut_off_stall.rs` beside it.
 #[test]
 fn no_doubt_ends_in_a_step_that_brings_no_message() {
-    for seed in [8420074301, 144115196495913960, 8420102453] {
-        replay_open(seed, &["has dropped its doubt"]);
-    }
+    [8420074301, 144115196495913960, 8420102453].into_iter().for_each(replay);
 }
 
 /// Directed: `a_fork_whose_losing_branch_no_full_node_can_hold…` in `device/tests/light/standings.rs`.
@@ -114,9 +112,10 @@ fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(8420102383, &["phone3 and the ledger have different digests"]);
 }
 
+/// Directed: `a_lost_payment_that_her_stand_in_has_forgotten…` in `device/tests/light/stand_in_attacks.rs`.
 #[test]
 fn a_lost_payment_that_a_stand_in_has_forgotten_stays_final_in_a_lattice_that_lacks_it() {
-    replay_open(8420050997, &["went from lost (final, moving 0) to waiting"]);
+    replay(8420050997);
 }
 
 /// Directed: the test of this name in `device/tests/debts.rs`.

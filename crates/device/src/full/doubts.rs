@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
-use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_sync::Timer;
 use kestrel_wallet::full::Lag;
 
@@ -12,6 +12,8 @@ use super::Full;
 use crate::Context;
 
 const FILE: &str = "disputes.log";
+/// This empty file says that the disk had no room for a doubt.
+const UNSAVED: &str = "disputes.unsaved";
 /// Up to this format, a backlog was stored with a count of its blocks and no heads.
 const LAST_COUNTED_FORMAT: u32 = 10;
 
@@ -26,6 +28,8 @@ pub(super) struct DoubtsFile {
     /// Its [`Disputes::additions`].
     additions: u64,
     written_at: Option<Duration>,
+    /// Whether [`UNSAVED`] exists.
+    has_marker: bool,
 }
 
 fn read(disk: &mut impl Disk) -> Result<Option<(Disputes, InDoubt)>, Error> {
@@ -40,10 +44,24 @@ fn read(disk: &mut impl Disk) -> Result<Option<(Disputes, InDoubt)>, Error> {
 impl DoubtsFile {
     /// Gives a lattice the disputes of the last run. A file that cannot be read must not stop the start.
     pub fn resume(disk: &mut impl Disk, lattice: &mut Lattice<impl BlockStore>) -> (Self, Lag) {
-        let Ok(Some((disputes, in_doubt))) = read(disk) else { return Default::default() };
-        lattice.resume_disputes(disputes);
+        let mut saved_doubts = None;
+        if let Ok(Some((disputes, in_doubt))) = read(disk) {
+            lattice.resume_disputes(disputes);
+            saved_doubts = in_doubt;
+        }
+        let has_marker = disk.names().is_ok_and(|names| names.iter().any(|name| name == UNSAVED));
+        // Any provisional payment may then have been in doubt.
+        let in_doubt = if has_marker { Some((Ref(0), Ref(u32::MAX))) } else { saved_doubts };
         let lag = Lag::resumed(in_doubt.map(|(first, end)| (first, end.min(Ref(lattice.len())))));
-        (Self { saved: (lattice.dispute_revision(), in_doubt), ..Self::default() }, lag)
+        let (saved, additions) = ((lattice.dispute_revision(), saved_doubts), lattice.disputes().additions);
+        (Self { saved, additions, has_marker, written_at: None }, lag)
+    }
+
+    fn remove_marker(&mut self, disk: &mut impl Disk) {
+        if self.has_marker {
+            disk.remove(UNSAVED);
+            self.has_marker = false;
+        }
     }
 }
 
@@ -53,12 +71,28 @@ impl<D: Disk> Full<D> {
         (self.lattice.dispute_revision(), self.lag().in_doubt(Ref(u32::MAX)))
     }
 
+    fn has_new_doubts(&self) -> bool {
+        self.lattice.disputes().additions != self.doubts.additions || self.held_doubts().1 != self.doubts.saved.1
+    }
+
     /// A merge decides disputes all the time, so that is written at most once in [`Timer::Retry`]. A new doubt is due at once.
     pub(crate) fn are_doubts_due(&self, cx: &Context<D>) -> bool {
         let (doubts, file) = (self.held_doubts(), &self.doubts);
-        let has_new = self.lattice.disputes().additions != file.additions || doubts.1 != file.saved.1;
-        let is_urgent = has_new || doubts == (None, None);
-        doubts != file.saved && (is_urgent || file.written_at.is_none_or(|at| cx.clock.expired(Timer::Retry, at)))
+        let is_urgent = self.has_new_doubts() || doubts == (None, None);
+        let has_changed = doubts != file.saved || file.has_marker;
+        has_changed && (is_urgent || file.written_at.is_none_or(|at| cx.clock.expired(Timer::Retry, at)))
+    }
+
+    /// Leaves word for the next start if a new doubt is not on the disk. That takes no room.
+    pub(crate) fn mark_unsaved_doubts(&mut self, cx: &mut Context<D>) {
+        let is_unsaved = self.has_new_doubts() && self.held_doubts() != (None, None);
+        if is_unsaved
+            && !self.doubts.has_marker
+            && let Ok(mut marker) = cx.disk.open(UNSAVED)
+        {
+            cx.note_sync(marker.sync());
+            self.doubts.has_marker = true;
+        }
     }
 
     /// The blocks that have ended any doubt must be durable by now.
@@ -66,13 +100,17 @@ impl<D: Disk> Full<D> {
         let (doubts, additions, file) = (self.held_doubts(), self.lattice.disputes().additions, &mut self.doubts);
         if doubts == (None, None) {
             cx.disk.remove(FILE);
-            *file = DoubtsFile::default();
+            file.remove_marker(&mut cx.disk);
+            *file = DoubtsFile { additions, ..DoubtsFile::default() };
             return;
         }
         file.written_at = Some(cx.clock.now());
         let Ok((mut log, _)) = RecordLog::open::<(Disputes, InDoubt)>(&mut cx.disk, FILE.to_owned()) else { return };
         match log.replace(&mut cx.disk, &[(self.lattice.disputes(), doubts.1)]) {
-            Ok(()) => (file.saved, file.additions) = (doubts, additions),
+            Ok(()) => {
+                (file.saved, file.additions) = (doubts, additions);
+                file.remove_marker(&mut cx.disk);
+            }
             Err(ReplaceError::Harmless(_)) => cx.clock.wake_after(Timer::Retry),
             Err(ReplaceError::Fatal(error)) => cx.note_sync(Err(error)),
         }

@@ -3,7 +3,8 @@
 //! The owner reads her account from one store at a time. Once the lattice has been behind for a minute, the node starts a
 //! *stand-in*: an ordinary [`LightWallet`] with a log of its own, which asks along the node's route. She goes over to it
 //! when it has been restored and says all that the lattice has said of her account. She goes back on the same terms, when
-//! the lattice is level. So neither change takes back a block of hers, a verdict or finality.
+//! the lattice is level and no payment waits for a kiosk's backlog. So neither change takes back a block of hers, a verdict or
+//! finality. A light wallet that becomes a full node during such a wait goes on as the stand-in, with its own log.
 //!
 //! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
 //! device stays a full node: only the lattice witnesses, answers queries and vouches.
@@ -28,7 +29,7 @@ use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
 use crate::role::Role;
-use crate::role_files::stand_in_log;
+use crate::role_files::{log_name, stand_in_log};
 use crate::{Context, Device, Offence, warnings};
 
 pub(crate) struct StandIn<D: Disk> {
@@ -76,12 +77,37 @@ fn marker(owner: &Address) -> String {
     format!("stand-in-{owner}.serving")
 }
 
-fn was_serving(disk: &impl Disk, owner: &Address) -> io::Result<bool> {
-    Ok(disk.names()?.contains(&marker(owner)))
+/// While this one does, the light wallet's own log is the stand-in's.
+fn light_log_marker(owner: &Address) -> String {
+    format!("light-{owner}.serving")
+}
+
+/// The name of the log of the stand-in that was serving when the node last stopped, if one was.
+fn serving_log(disk: &impl Disk, owner: &Address) -> io::Result<Option<String>> {
+    let names = disk.names()?;
+    Ok(if names.contains(&marker(owner)) {
+        Some(stand_in_log(owner))
+    } else if names.contains(&light_log_marker(owner)) {
+        Some(log_name(owner))
+    } else {
+        None
+    })
+}
+
+/// Whether the stand-in is to go on from the light wallet's log. It begins to if that wallet `awaits_backlog`.
+pub(super) fn keeps_light_log(disk: &mut impl Disk, owner: &Address, awaits_backlog: bool) -> io::Result<bool> {
+    if awaits_backlog
+        && serving_log(disk, owner)?.is_none()
+        && let Ok(mut file) = disk.open(&light_log_marker(owner))
+    {
+        file.sync()?;
+    }
+    Ok(serving_log(disk, owner)? == Some(log_name(owner)))
 }
 
 /// The marker goes first, so that a crash leaves a log which the next start deletes.
 fn remove_files(disk: &mut impl Disk, owner: &Address) {
+    disk.remove(&light_log_marker(owner));
     disk.remove(&marker(owner));
     disk.remove(&stand_in_log(owner));
 }
@@ -119,11 +145,11 @@ impl<D: Disk> StandIn<D> {
         warnings: &Warnings,
         seed: &[u8; 32],
     ) -> Result<Option<Box<Self>>, Error> {
-        if !was_serving(disk, &identity.address())? {
+        let Some(name) = serving_log(disk, &identity.address())? else {
             remove_files(disk, &identity.address());
             return Ok(None);
-        }
-        let mut stand_in = Self::open(disk, lattice, identity, seed)?;
+        };
+        let mut stand_in = Self::open(disk, lattice, identity, name, seed)?;
         stand_in.light.wallet.heed(warnings);
         stand_in.is_serving = true;
         Ok(Some(stand_in))
@@ -133,9 +159,10 @@ impl<D: Disk> StandIn<D> {
         disk: &mut D,
         lattice: &Lattice<impl BlockStore>,
         identity: &Identity,
+        name: String,
         seed: &[u8; 32],
     ) -> Result<Box<Self>, Error> {
-        let (network, name) = (lattice.network().with_handover(None), stand_in_log(&identity.address()));
+        let network = lattice.network().with_handover(None);
         let mut light = Light::open_log(disk, &network, identity, name, blake3::keyed_hash(seed, b"stand-in").into())?;
         if let Some(checkpoint) = lattice.network().handover() {
             light.wallet.follow_key_rotation(&Clock::default(), checkpoint);
@@ -455,6 +482,15 @@ impl<D: Disk> Full<D> {
         self.account.as_ref().map(|account| account.losses(&self.lattice)).unwrap_or_default()
     }
 
+    /// The verdict of a payment that the lattice lacks, if her other store has had it as rejected for good. It is not anchored, or
+    /// the lattice would hold it, so it has lost.
+    pub(super) fn loss_in_other_store(&self, send: &BlockId) -> Option<Judgement> {
+        let (by, lattice) = (self.account.as_ref()?.warnings.rejected.get(send)?, &self.lattice);
+        let counts =
+            by.checkpoint <= lattice.last_checkpoint().0 && by.new_keys == lattice.network().successors().len();
+        if counts { Some(Judgement { verdict: Verdict::Lost, moved: 0, is_final: true }) } else { None }
+    }
+
     fn stand_in_keeps_word(&self, send: &BlockId) -> bool {
         let theirs = self.stand_in.as_ref().and_then(|it| it.light.wallet.view().payment(send));
         self.payment(send).is_none_or(|ours| keeps_word(ours, theirs.map(|payment| payment.judgement)))
@@ -472,6 +508,10 @@ impl<D: Disk> Full<D> {
         }
         stand_in.compare_at = cx.clock.now() + Timer::Retry.period();
         cx.clock.wake_after(Timer::Retry);
+        // The lattice would never hear that a kiosk's dispute has ended. But a stand-in that has been set back cannot sign.
+        if stand_in.light.is_caught_up() && stand_in.light.wallet.awaits_backlog() {
+            return false;
+        }
         let mut entries = self.serving_stand_in().into_iter().flat_map(|light| light.wallet.entries());
         entries.all(|(send, entry)| keeps_word(entry.judgement, self.payment(send)))
     }
@@ -586,7 +626,8 @@ impl<D: Disk> Device<D> {
         self.challenges.fill(&mut seed);
         let (Some(full), cx) = (self.role.full_mut(), &mut self.cx) else { return Ok(()) };
         remove_files(&mut cx.disk, &cx.identity.address());
-        let mut stand_in = match StandIn::open(&mut cx.disk, &full.lattice, &cx.identity, &seed) {
+        let name = stand_in_log(&cx.identity.address());
+        let mut stand_in = match StandIn::open(&mut cx.disk, &full.lattice, &cx.identity, name, &seed) {
             Ok(stand_in) => stand_in,
             Err(error) => {
                 tracing::error!("cannot begin the log of a light wallet for the owner: {error}");
@@ -632,11 +673,14 @@ impl<D: Disk> Device<D> {
             return Ok(());
         }
         let Some(full) = self.role.full_mut() else { return Ok(()) };
-        let (Some(stand_in), Some(account), lattice) = (&full.stand_in, &mut full.account, &full.lattice) else {
+        let (Some(stand_in), Some(account), lattice) = (&mut full.stand_in, &mut full.account, &full.lattice) else {
             return Ok(());
         };
+        // The lattice has its own doubts, and can tell when they end.
+        stand_in.light.wallet.set_backlog_checks(BTreeMap::new());
         let mut known = warnings::of_wallet(&stand_in.light.wallet);
         known.conflicts.retain(|conflict| !conflicts::is_shown(lattice, conflict));
+        known.rejected.retain(|send, _| lattice.find(send).is_none());
         if !warnings::save(&mut self.cx.disk, &self.cx.identity.address(), &known)? {
             return Ok(());
         }

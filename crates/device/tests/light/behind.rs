@@ -242,6 +242,38 @@ fn a_full_node_s_restart_ends_no_dispute() {
     assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
+/// The disk has room for the payment, and none for the dispute (seed 8420102453).
+#[test]
+fn a_restart_ends_no_dispute_that_a_full_disk_has_refused() {
+    let mut mesh = village_with_unanchored_backlog();
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(70, |mesh| is_accepted(mesh, NODE, &send));
+    assert!(mesh[NODE].keep_all());
+    mesh.disk(NODE).set_room(Some(0));
+    mesh.meddle(|_, _, message| match message {
+        Message::Session(session::Message::Forks(_) | session::Message::Transfer(_)) | Message::Gossip(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].is_in_dispute(&send));
+    mesh.cut_off(TOWN);
+    mesh.disk(NODE).set_room(None);
+    for _ in 0..2 {
+        mesh.cut_power(NODE);
+        mesh.join(NODE, PAYER);
+        mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &send));
+    }
+}
+
+/// The bundle stalls, and its blocks come by another way (seed 8420074301).
+#[test]
+fn a_dispute_ends_with_its_blocks_though_their_bundle_is_still_awaited() {
+    let mut mesh = village_with_unanchored_backlog();
+    begin_download(&mut mesh);
+    mesh.publish_to(NODE);
+    mesh.within(1, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
+}
+
 #[test]
 fn nor_does_a_kiosk_s_restart_end_one_for_a_light_stall() {
     let mut mesh = village_with_backlog('G', spend_all);
@@ -459,7 +491,7 @@ pub fn spend_in_town(mesh: &mut Mesh) -> BlockId {
 }
 
 /// The neighbour's backlog is the town's and one block more. Both touch the neighbour's account.
-pub fn add_to_neighbours_backlog(mesh: &mut Mesh) {
+fn add_to_neighbours_backlog(mesh: &mut Mesh) {
     mesh.town.send(NEIGHBOUR, STRANGER, 2);
     mesh.publish_to(TOWN);
     mesh.publish_to(NEIGHBOUR);
@@ -717,7 +749,7 @@ fn a_stand_in_does_not_accept_spent_money_once_the_link_to_the_backlog_has_broke
 const STALL: usize = 4;
 
 /// A kiosk tells a stall's stand-in that a payment is in dispute. The stall's own node can then catch up with the kiosk.
-/// An honest payer has just come from the town, and the other has spent all there.
+/// An honest payer has been paid in the town, by somebody who has gone on trading there. The other has spent all there.
 fn end_stand_in_during_dispute(is_honest: bool) -> (Mesh, BlockId) {
     let hold_up = |mesh: &mut Mesh, holds_up_stall: bool| {
         mesh.meddle(move |from, to, message| match message {
@@ -737,14 +769,18 @@ fn end_stand_in_during_dispute(is_honest: bool) -> (Mesh, BlockId) {
     mesh.within(200, |mesh| mesh[STALL].has_stand_in());
     mesh.cut_off(LEDGER);
     mesh.wait(200);
-    make_backlog(&mut mesh);
     if is_honest {
         mesh.cut_off(PAYER);
         mesh.join(PAYER, TOWN);
-        let earlier = mesh.pay(PAYER, TOWN, 1);
+        let income = mesh.town.send(STRANGER, PAYER, 100);
+        mesh.publish_to(TOWN);
+        mesh.within(70, |mesh| mesh.is_claimed(PAYER, &income));
+        let earlier = mesh.pay(PAYER, TOWN, BALANCE);
         mesh.within(10, |mesh| mesh.is_applied(TOWN, &earlier));
         mesh.cut_off(PAYER);
-    } else {
+    }
+    make_backlog(&mut mesh);
+    if !is_honest {
         spend_all(&mut mesh);
     }
     mesh.publish_to(TOWN);
@@ -766,7 +802,7 @@ fn end_stand_in_during_dispute(is_honest: bool) -> (Mesh, BlockId) {
 #[test]
 fn a_kiosks_dispute_stands_when_the_owner_goes_back_from_her_stand_in() {
     let (mut mesh, send) = end_stand_in_during_dispute(false);
-    mesh.throughout(100, |mesh| !is_accepted(mesh, STALL, &send));
+    mesh.throughout(Timer::ClaimedCheckpoints.period().as_secs() + 100, |mesh| !is_accepted(mesh, STALL, &send));
     assert!(!mesh[STALL].has_stand_in());
 }
 
@@ -797,10 +833,8 @@ fn an_honest_payment_is_accepted_once_the_merge_that_disputed_it_is_over() {
     mesh.within(150, |mesh| is_accepted(mesh, LIGHT_STALL, &send));
 }
 
-/// An expected failure: only finality ends a dispute that one store has passed to another.
 #[test]
-#[should_panic(expected = "the merge is over")]
-fn so_is_it_if_the_role_changes_during_the_merge() {
+fn an_honest_payment_is_accepted_though_the_role_changes_during_the_merge() {
     let (mut mesh, send) = honest_payment_in_dispute();
     mesh.change_role(LIGHT_STALL);
     mesh.join(NODE, LIGHT_STALL);
@@ -809,19 +843,37 @@ fn so_is_it_if_the_role_changes_during_the_merge() {
     assert_eq!(mesh[LIGHT_STALL].lattice().len(), mesh[TOWN].lattice().len());
     assert!(mesh.is_applied(LIGHT_STALL, &send));
     assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Accept), "the merge is over");
+    assert!(!mesh[LIGHT_STALL].has_stand_in());
+    mesh.cut_power(LIGHT_STALL);
+    mesh.join(NODE, LIGHT_STALL);
+    mesh.within(70, |mesh| is_accepted(mesh, LIGHT_STALL, &send) && !mesh[LIGHT_STALL].has_stand_in());
 }
 
 #[test]
-#[should_panic(expected = "an honest payment stays risky")]
-fn the_backlog_ends_a_dispute_that_a_stand_in_has_passed_on() {
+fn a_restart_after_a_change_of_role_neither_ends_a_dispute_nor_makes_it_last() {
+    let (mut mesh, send) = honest_payment_in_dispute();
+    mesh.change_role(LIGHT_STALL);
+    for _ in 0..2 {
+        mesh.join(NODE, LIGHT_STALL);
+        mesh.throughout(100, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+        mesh.cut_power(LIGHT_STALL);
+    }
+    mesh.join(NODE, LIGHT_STALL);
+    finish_download(&mut mesh);
+    mesh.within(300, |mesh| is_accepted(mesh, LIGHT_STALL, &send) && !mesh[LIGHT_STALL].has_stand_in());
+}
+
+#[test]
+fn the_backlog_ends_a_dispute_that_a_stand_in_has_heard_of() {
     let (mut mesh, send) = end_stand_in_during_dispute(true);
-    mesh.within(100, |mesh| !mesh[STALL].has_stand_in());
+    mesh.throughout(100, |mesh| advice(mesh, STALL, &send) == Some(Advice::Wait));
     mesh.stop_meddling();
     mesh.join(TOWN, NODE);
     mesh.within(200, |mesh| mesh[STALL].lattice().len() >= mesh[TOWN].lattice().len());
     mesh.wait(120);
     assert!(!mesh[NODE].is_in_dispute(&send));
     assert!(is_accepted(&mut mesh, STALL, &send), "an honest payment stays risky");
+    assert!(!mesh[STALL].has_stand_in());
 }
 
 #[test]

@@ -520,8 +520,7 @@ fn honest_provisional_money_that_the_kiosk_cannot_judge_is_unchecked() {
 
 /// A cheat spends all his money at the kiosk, and out of its reach spends that again on a traveller. She needs it, and her money
 /// from town, to pay a light stall. So the kiosk has her payment as waiting, and has not seen its source.
-#[test]
-fn provisional_money_that_was_spent_at_the_kiosk_is_never_accepted_however_slow_its_rival_is() {
+fn pay_with_money_that_was_spent_at_the_kiosk() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGGlll");
     visit_town(&mut mesh, |mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
     let backup = mesh.backup(NEIGHBOUR);
@@ -547,6 +546,27 @@ fn provisional_money_that_was_spent_at_the_kiosk_is_never_accepted_however_slow_
     mesh.chain(&[STALL, PAYER, FRIEND, STALL]);
     mesh.wait(1);
     let send = mesh.pay(PAYER, FRIEND, 500);
+    (mesh, send)
+}
+
+/// Seed 144115196495913960.
+#[test]
+fn her_own_claim_does_not_end_the_wait_for_the_kiosks_word_on_a_source() {
+    let (mut mesh, send) = pay_with_money_that_was_spent_at_the_kiosk();
+    mesh.within(40, |mesh| mesh.check(FRIEND, &send) == Check::Delayed);
+    mesh.cut_off(FRIEND);
+    mesh.wait(1);
+    mesh[FRIEND].claim_anyway(send).unwrap();
+    mesh.throughout(100, |mesh| advice(mesh, FRIEND, &send) != Some(Advice::Accept));
+    assert!(mesh.is_claimed(FRIEND, &send));
+    mesh.cut_power(FRIEND);
+    mesh.join(FRIEND, PAYER);
+    mesh.throughout(100, |mesh| advice(mesh, FRIEND, &send) != Some(Advice::Accept));
+}
+
+#[test]
+fn provisional_money_that_was_spent_at_the_kiosk_is_never_accepted_however_slow_its_rival_is() {
+    let (mut mesh, send) = pay_with_money_that_was_spent_at_the_kiosk();
     mesh.throughout(40, |mesh| advice(mesh, FRIEND, &send) != Some(Advice::Accept));
     assert!(mesh.is_applied(FRIEND, &send) && mesh.verdict(STALL, &send) == Some(Verdict::Waiting));
 

@@ -8,34 +8,41 @@ use kestrel_store::{Disk, RecordLog};
 use kestrel_sync::{Config, Timer, session, transfer};
 
 use super::behind::{
-    NEIGHBOUR, NODE, PAYER, STRANGER, TOWN, add_to_neighbours_backlog, await_neighbours_bundle, finish_download,
-    is_accepted, make_backlog, meet_two_with_one_backlog, merge_after_broken_link, spend_all, spend_in_town,
+    NEIGHBOUR, NODE, PAYER, STRANGER, TOWN, await_neighbours_bundle, finish_download, is_accepted, make_backlog,
+    meet_two_with_one_backlog, merge_after_broken_link, spend_all, spend_in_town,
 };
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
+/// The account that has made the backlog pays the node, which gets only that block.
+fn pay_honestly(mesh: &mut Mesh) -> BlockId {
+    let send = mesh.town.send(STRANGER, NODE, 49);
+    let at = mesh.town.at(&send);
+    let (block, proof) = (mesh.town.lattice.block(at), mesh.town.lattice.stored_proof(at));
+    mesh[NODE].admit(|lattice| lattice.insert(&send, &block, proof.as_ref()));
+    send
+}
+
+fn send_all_in_town(mesh: &mut Mesh) {
+    mesh.town.send(PAYER, STRANGER, BALANCE);
+    mesh.publish_to(TOWN);
+}
+
 #[test]
 fn honest_sales_go_on_though_another_account_of_the_backlog_is_still_missing() {
-    let diverge = |mesh: &mut Mesh| {
-        add_to_neighbours_backlog(mesh);
-        spend_in_town(mesh)
-    };
-    let (mut mesh, honest) = merge_after_broken_link(diverge, NEIGHBOUR);
-    assert!(is_accepted(&mut mesh, NODE, &honest));
-    mesh.cut_power(NODE);
-    mesh.chain(&[PAYER, NODE, NEIGHBOUR]);
-    let [honest, spent] = [NEIGHBOUR, PAYER].map(|payer| mesh.pay(payer, NODE, 48));
-    mesh.within(70, |mesh| is_accepted(mesh, NODE, &honest));
-    mesh.throughout(100, |mesh| mesh[NODE].is_in_dispute(&spent) && !is_accepted(mesh, NODE, &spent));
+    let (mut mesh, spent) = merge_after_broken_link(send_all_in_town, PAYER);
+    for _ in 0..2 {
+        let honest = pay_honestly(&mut mesh);
+        mesh.within(70, |mesh| is_accepted(mesh, NODE, &honest));
+        mesh.throughout(100, |mesh| mesh[NODE].is_in_dispute(&spent) && !is_accepted(mesh, NODE, &spent));
+        mesh.cut_power(NODE);
+        mesh.chain(&[PAYER, NODE, NEIGHBOUR]);
+    }
 }
 
 /// The payer has one block in the town. His rival reaches that height, and his next payment passes it.
 #[test]
 fn a_cheat_does_not_end_his_dispute_by_reaching_its_height() {
-    let diverge = |mesh: &mut Mesh| {
-        mesh.town.send(PAYER, STRANGER, BALANCE);
-        mesh.publish_to(TOWN);
-    };
-    let (mut mesh, first) = merge_after_broken_link(diverge, PAYER);
+    let (mut mesh, first) = merge_after_broken_link(send_all_in_town, PAYER);
     let second = mesh.pay(PAYER, NODE, 48);
     mesh.throughout(100, |mesh| [first, second].iter().all(|send| !is_accepted(mesh, NODE, send)));
     assert!(mesh.is_applied(NODE, &second));
@@ -102,7 +109,7 @@ fn a_checkpoint_ends_no_dispute_though_the_ledger_is_in_reach() {
 }
 
 /// The node meets two peers, and the town's link breaks before it has named any head.
-fn merge_with_unnamed_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: usize) -> (Mesh, BlockId) {
+fn merge_with_unnamed_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T) -> (Mesh, BlockId) {
     let (mut mesh, _) = meet_two_with_one_backlog(diverge);
     mesh.meddle(|_, _, message| match message {
         Message::Session(session::Message::Heads(..)) => Vec::new(),
@@ -111,12 +118,12 @@ fn merge_with_unnamed_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: us
     });
     mesh.within(20, |mesh| mesh[NODE].lattice().disputes().additions >= 2);
     mesh.cut_off(TOWN);
-    let send = mesh.pay(payer, NODE, 49);
     mesh.wait(60);
     mesh.stop_meddling();
     mesh.cut(NEIGHBOUR, NODE);
     mesh.join(NEIGHBOUR, NODE);
     await_neighbours_bundle(&mut mesh);
+    let send = pay_honestly(&mut mesh);
     mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, &send));
     (mesh, send)
 }
@@ -125,13 +132,12 @@ fn merge_with_unnamed_backlog<T>(diverge: impl FnOnce(&mut Mesh) -> T, payer: us
 fn a_backlog_whose_heads_were_never_named_ends_when_its_peer_is_back() {
     for has_rest in [false, true] {
         let diverge = |mesh: &mut Mesh| {
-            add_to_neighbours_backlog(mesh);
             if has_rest {
-                mesh.town.send(STRANGER, TOWN, 1);
+                mesh.town.send(STRANGER + 1, TOWN, 1);
                 mesh.publish_to(TOWN);
             }
         };
-        let (mut mesh, send) = merge_with_unnamed_backlog(diverge, NEIGHBOUR);
+        let (mut mesh, send) = merge_with_unnamed_backlog(diverge);
         mesh.join(TOWN, NODE);
         mesh.within(30, |mesh| is_accepted(mesh, NODE, &send) && mesh[NODE].lattice().dispute_revision().is_none());
     }
@@ -139,7 +145,7 @@ fn a_backlog_whose_heads_were_never_named_ends_when_its_peer_is_back() {
 
 #[test]
 fn a_peer_that_comes_back_with_an_empty_disk_does_not_end_the_dispute_of_its_backlog() {
-    let (mut mesh, send) = merge_with_unnamed_backlog(spend_in_town, PAYER);
+    let (mut mesh, send) = merge_with_unnamed_backlog(|_| {});
     mesh.lose_disk(TOWN);
     mesh.meddle(|_, to, message| match message {
         Message::Session(session::Message::Transfer(_)) if to == TOWN => Vec::new(),

@@ -120,6 +120,16 @@ impl LightWallet {
         }
     }
 
+    /// Whether some payment waits until a certified node has a backlog. That wait is bounded, and the payment is then unanswered.
+    pub fn awaits_backlog(&self) -> bool {
+        self.payments.open_entries().any(|(send, entry)| {
+            let is_held_up = self.checks.is_disputed(send)
+                || entry.claim.is_none() && self.opinion(send) == Some(Opinion::AwaitsBacklog);
+            let is_waiting = || matches!(self.certified_check(send, entry), Some(Check::Pending | Check::Delayed));
+            is_held_up && !entry.judgement.is_final && is_waiting()
+        })
+    }
+
     /// The check that certified nodes' words give a provisional payment. None if they leave it unchecked.
     pub(super) fn certified_check(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         if self.checks.is_pending(send) {
@@ -176,8 +186,10 @@ impl LightWallet {
         let is_claimed = self.payments.get(send).is_none_or(|entry| entry.claim.is_some());
         let mut sources = self.source_checks.by_payment.get(send).into_iter().flatten();
         let awaits_source = !is_claimed && sources.any(|source| self.source_checks.awaits(source));
-        let bytes = postcard::to_stdvec(&(word, awaits_source)).expect("plain data always serialises");
-        Basis::Words(self.held().network().subject(&bytes))
+        // Wallet logs have hashes of this pair, whose flag was once `awaits_source`.
+        let bytes = postcard::to_stdvec(&(word, false)).expect("plain data always serialises");
+        let words = self.held().network().subject(&bytes);
+        if awaits_source { Basis::AwaitsSource(words) } else { Basis::Words(words) }
     }
 
     pub(super) fn opinion(&self, send: &BlockId) -> Option<Opinion> {

@@ -20,6 +20,18 @@ pub enum Basis {
     Words(Hash),
     /// A full node's own blocks. Such a node keeps its doubts itself, since it answers light wallets by them too.
     Lattice,
+    /// The same as [`Basis::Words`], while the payment is unclaimed and a node has yet to look at one of its sources.
+    AwaitsSource(Hash),
+}
+
+impl Basis {
+    /// A store awaits no source of a claimed payment, so her own claim would otherwise look like news of it.
+    pub fn once_claimed(self) -> Self {
+        match self {
+            Self::AwaitsSource(words) => Self::Words(words),
+            Self::Nothing | Self::Words(_) | Self::Lattice => self,
+        }
+    }
 }
 
 /// A check that has spoken against a payment.
@@ -52,8 +64,8 @@ impl Doubts {
     }
 
     /// Keeps what a check has found.
-    pub fn note(&mut self, view: &dyn View, send: BlockId, check: Check) {
-        let doubt = Doubt { check, basis: view.basis(&send) };
+    pub fn note(&mut self, basis: Basis, send: BlockId, check: Check) {
+        let doubt = Doubt { check, basis };
         if doubt.basis == Basis::Lattice && check != Check::MaybeClaimed {
             return;
         }
@@ -90,6 +102,17 @@ pub struct Warnings {
     pub unanswered: BTreeSet<BlockId>,
     /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
     pub outdated: BTreeMap<BlockId, u64>,
+    /// Those that were rejected for good, and that a bounded history has since forgotten.
+    pub rejected: BTreeMap<BlockId, RejectedBy>,
+}
+
+/// The ledger's word by which a payment is rejected for good.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RejectedBy {
+    /// A checkpoint that decides it.
+    pub checkpoint: u64,
+    /// How many keys had replaced the ledger's first. Another may void that checkpoint.
+    pub new_keys: usize,
 }
 
 impl Warnings {
@@ -99,6 +122,7 @@ impl Warnings {
         self.failed.extend(other.failed);
         self.unanswered.extend(other.unanswered);
         self.outdated.extend(other.outdated);
+        self.rejected.extend(other.rejected);
     }
 
     /// What they say of a provisional payment, in a store that has all the blocks up to this checkpoint.

@@ -61,12 +61,12 @@ impl Owner {
     /// She is claiming this send. Some checks spare a claimed payment, but her own claim is no evidence for it.
     pub(super) fn keep_doubt(&mut self, view: &dyn View, send: BlockId) {
         if self.is_withheld(&send) || self.may_have_accepted_before(view, &send) {
-            let check = self.trace(view, &send).check;
+            let (check, basis) = (self.trace(view, &send).check, view.basis(&send).once_claimed());
             match check {
                 Check::Passed | Check::Unchecked => {}
-                Check::Pending | Check::Delayed => self.claims.doubts.note(view, send, Check::Unanswered),
+                Check::Pending | Check::Delayed => self.claims.doubts.note(basis, send, Check::Unanswered),
                 Check::Failed | Check::Unanswered | Check::Outdated | Check::MaybeClaimed => {
-                    self.claims.doubts.note(view, send, check);
+                    self.claims.doubts.note(basis, send, check);
                 }
             }
         }

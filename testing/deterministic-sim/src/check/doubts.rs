@@ -120,7 +120,8 @@ impl World {
                 (false, true) => {
                     let basis = view.basis(&send);
                     send.account == host.address
-                        || matches!(basis, Basis::Words(_)) && Some(basis) != doubt.earlier_words
+                        || matches!(basis, Basis::Words(_) | Basis::AwaitsSource(_))
+                            && Some(basis) != doubt.earlier_words
                 }
                 _ => false,
             };
