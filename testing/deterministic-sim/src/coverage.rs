@@ -177,6 +177,7 @@ kinds! {
     Batched: "payments that were in a batch at a flush",
     NotAccepted: "applied payments that it did not",
     Doubted: "payments that their payee held a doubt against",
+    DisputedForBacklog: "flushes at which a new block was rightly in dispute, since a peer's backlog had more of its account",
     OwnerCleared: "honest owners who forked, and ended in good standing",
     DebtorFlagged: "accounts that ended flagged for an unpaid purchase",
     Outlived: "saved payments settled after the payer's disk lost them",
@@ -216,13 +217,14 @@ kinds! {
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
     DamagedStandIn: "allowed: flushes at which a stand-in with a damaged log lacked a block that its lattice and wallet log had",
     DoubtEndedByStore: "allowed: doubts that ended as the owner went over to a store that had their evidence",
+    DelayedByOwnNode: "allowed: flushes at which a stand-in's check was delayed for its own node's backlog, on no certified node's word",
     CarriedUnderVoidLeaf: "allowed: crashes that left the record of a new ledger key, which dropped blocks that were only carried",
     ConfirmedAndDestroyed: "allowed: claims whose source's chain faults had taken from a certified node and every disk; if confirmed, it stays in the balance",
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 28] = [
+const RARE: [Event; 29] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -244,6 +246,7 @@ const RARE: [Event; 28] = [
     Event::GoneWithLyingWitness,
     Event::DamagedStandIn,
     Event::DoubtEndedByStore,
+    Event::DelayedByOwnNode,
     Event::CarriedUnderVoidLeaf,
     Event::ConfirmedAndDestroyed,
     // Only the seeds of `tests/agency.rs` have this.

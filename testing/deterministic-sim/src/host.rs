@@ -10,7 +10,7 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{Guard, Heard, HeldDoubts, LightHistory, Memory, Observed};
+use crate::check::{Backlogs, Guard, Heard, HeldDoubts, LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -78,6 +78,7 @@ pub struct Process {
     leap: Duration,
     pub driver: Option<Driver>,
     pub observed: Observed,
+    pub backlogs: Backlogs,
     started_at: Duration,
     is_flush_due: bool,
     /// Its clock is yet to leap over the time for which its wallet listens after the first answer.
@@ -218,6 +219,7 @@ impl World {
         self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
         let observed = self.observe_start(host, &device);
         self.hosts[host].process = Some(Process {
+            backlogs: Backlogs::default(),
             ledger_key: *device.network().ledger(),
             void_blocks: device.lattice_if_full().map_or(0, |lattice| lattice.void_blocks()),
             has_new_ledger_key: false,
@@ -315,6 +317,7 @@ impl World {
         self.check_named_without_key(host)?;
         self.check_circuits(host)?;
         self.check_doubts(host)?;
+        self.check_backlogs(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
         self.note_flushed(host);

@@ -151,6 +151,17 @@ impl Backlog {
         }
     }
 
+    pub fn peer(&self) -> Option<(Address, u32)> {
+        match self.holder {
+            Holder::Peer(address, blocks) => Some((address, blocks)),
+            Holder::Unknown { .. } | Holder::Several => None,
+        }
+    }
+
+    pub fn is_merging(&self) -> bool {
+        self.names.merging_from.is_some()
+    }
+
     pub fn is_named(&self) -> bool {
         self.names.below == Self::ALL_NAMED
     }
@@ -235,7 +246,7 @@ impl Backlog {
 
     /// Notes whether a bundle is arriving. Says whether that may end some account's dispute.
     pub fn follow_merge(&mut self, is_merging: bool, next: Ref) -> bool {
-        let was_merging = self.names.merging_from.is_some();
+        let was_merging = self.is_merging();
         self.names.merging_from = if is_merging { self.names.merging_from.or(Some(next)) } else { None };
         was_merging && !is_merging
     }

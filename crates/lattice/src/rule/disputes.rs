@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use super::backlogs::{Backlog, Comparison, CountedBacklog, HeadKey, NamedHeads};
-use crate::{Acct, BlockStore, Ref, Verdict};
+use crate::{Acct, Address, BlockStore, Ref, Verdict};
 
 /// So many peers' backlogs are told apart.
 const MOST_BACKLOGS: usize = 16;
@@ -55,6 +55,18 @@ impl From<CountedDisputes> for Disputes {
         let mut backlogs = Vec::from_iter(old.overdue_backlog.map(|(backlog, end)| backlog.upgrade(Some(end))));
         backlogs.extend(old.backlog.map(|backlog| backlog.upgrade(None)));
         Self { open: old.open, overdue: old.overdue, backlogs, revision: old.revision, additions: old.additions }
+    }
+}
+
+impl Disputes {
+    /// The peers whose backlogs are awaited, each with the number of blocks that it held.
+    pub fn peers(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.backlogs.iter().filter_map(Backlog::peer)
+    }
+
+    /// Whether heads that have arrived may be waiting for the end of a merge. See [`Lattice::set_merging`].
+    pub fn await_end_of_merge(&self) -> bool {
+        self.backlogs.iter().any(Backlog::is_merging)
     }
 }
 

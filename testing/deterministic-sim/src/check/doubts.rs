@@ -1,26 +1,30 @@
 //! Only evidence removes a doubt. No timer, restart, broken link or claim of the owner's does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{BlockId, Day, Verdict};
+use kestrel_node::Message;
+use kestrel_sync::{gossip, session};
 use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 
+use crate::host::Host;
+use crate::light::evidence_in;
 use crate::world::World;
 use crate::{Checked, Event};
 
 /// So many of an owner's latest payments are watched for new doubts.
 const WATCHED: u32 = 8;
-/// The purposes of the messages that say nothing of any payment.
-const NO_EVIDENCE: [&str; 3] = ["routes", "notes", "news"];
 
 /// What one owner holds against payments to her. It outlasts her process.
 #[derive(Default)]
 pub struct HeldDoubts {
     payments: BTreeMap<BlockId, Doubt>,
-    /// The bytes of possible evidence that her process had received at its last flush.
-    evidence_bytes: u64,
+    /// What her process has received since its last flush.
+    news: News,
+    /// Whether heads that it held then were waiting for the end of a merge. `backlogs.rs` judges the disputes that end with that.
+    awaited_merge: bool,
     /// A full node's blocks and last checkpoint then. A bundle goes in long after its last byte has come.
     lattice: (u32, u64),
     /// Whether it has worked on a bundle since.
@@ -29,8 +33,59 @@ pub struct HeldDoubts {
     has_admitted: bool,
 }
 
+/// The messages that can end a doubt. Blocks that a lattice takes in are seen there.
+#[derive(Default)]
+struct News {
+    /// A state root, a checkpoint, a standing, or a word on her own chain.
+    has_signed_news: bool,
+    /// Blocks or leaves, which a light wallet may have taken.
+    has_proofs: bool,
+    /// A reconciliation or a list of heads, or a circuit's sealed data.
+    has_comparison: bool,
+    has_report: bool,
+    /// The blocks that the reports spoke of.
+    reported: BTreeSet<BlockId>,
+}
+
+impl News {
+    fn note(&mut self, message: &Message) {
+        use kestrel_light::Message as Light;
+        self.has_proofs |= evidence_in(message).is_some_and(|evidence| !evidence.is_empty());
+        match message {
+            Message::Light(Light::Report(_, report) | Light::FloodedReport(_, report)) => {
+                self.has_report = true;
+                self.has_signed_news |= report.handover.is_some();
+                self.reported.extend(report.signed.confirmation.blocks.iter().map(|standing| standing.id));
+            }
+            // A short report names its blocks only by their places in an earlier message.
+            Message::Light(Light::Root(_) | Light::ShortReport(_))
+            | Message::Gossip(gossip::Message::Checkpoints(_))
+            | Message::Standings(_)
+            | Message::Owner(kestrel_wallet::Message::HeadReply(_)) => self.has_signed_news = true,
+            Message::Session(
+                session::Message::Heads(..) | session::Message::Frame(_, session::Frame::Reconcile(_)),
+            )
+            | Message::Light(Light::Circuit(..)) => self.has_comparison = true,
+            _ => {}
+        }
+    }
+
+    fn bears_on(&self, send: &BlockId, doubt: &Doubt) -> bool {
+        let is_reported = self.reported.contains(send) || self.has_report && doubt.rests_on_other_blocks;
+        if doubt.is_of_lattice {
+            self.has_signed_news || self.has_comparison && doubt.is_dispute
+        } else {
+            self.has_signed_news || self.has_proofs || is_reported
+        }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Doubt {
+    /// Whether she read her account from a lattice at the last flush.
+    is_of_lattice: bool,
+    /// Whether a node's word on a source of the payment, or on her own chain, may end it.
+    rests_on_other_blocks: bool,
     /// Whether her page has shown it.
     is_shown: bool,
     /// Whether it is that she may have handed over goods for this payment before, which finality does not answer.
@@ -52,37 +107,39 @@ impl HeldDoubts {
         self.payments.retain(|_, doubt| !(doubt.is_dispute && self.has_admitted));
     }
 
+    pub(super) fn note_message(&mut self, message: &Message) {
+        self.news.note(message);
+    }
+
     pub fn note_shown(&mut self) {
         self.payments.values_mut().for_each(|doubt| doubt.is_shown = true);
     }
 }
 
 impl World {
-    fn evidence_bytes(&self, host: usize) -> u64 {
-        let heard = self.hosts[host].process.iter().flat_map(|process| process.device.heard());
-        heard.filter(|(purpose, _)| !NO_EVIDENCE.contains(purpose)).map(|(_, bytes)| bytes).sum()
-    }
-
     /// Call it as a host stops. A flush that has crashed may have acted on evidence, and a power cut may take a doubt that
     /// its owner has not been shown.
     pub fn note_doubts_at_stop(&mut self, host: usize, loses_power: bool) {
-        let (evidence_bytes, held) = (self.evidence_bytes(host), &mut self.hosts[host].doubts);
-        if held.evidence_bytes != evidence_bytes || held.has_bundle {
-            held.payments.clear();
-        }
+        let Host { doubts: held, process, .. } = &mut self.hosts[host];
+        let lattice = process.as_ref().and_then(|process| process.device.lattice_if_full());
+        let has_grown = lattice.is_some_and(|it| it.len() > held.lattice.0 || it.last_checkpoint().0 > held.lattice.1);
+        let news = std::mem::take(&mut held.news);
+        held.payments.retain(|send, doubt| !has_grown && !held.has_bundle && !news.bears_on(send, doubt));
         held.end_admitted_disputes();
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
-        (held.evidence_bytes, held.has_admitted) = (0, false);
+        held.has_admitted = false;
     }
 
     /// Call it after every flush.
     pub fn check_doubts(&mut self, host: usize) -> Checked {
-        let (evidence_bytes, host) = (self.evidence_bytes(host), &mut self.hosts[host]);
+        let host = &mut self.hosts[host];
         let (device, held) = (&host.process.as_ref().expect("it has just flushed").device, &mut host.doubts);
         let (Some(owner), Some(view)) = (device.owner(), device.view()) else { return Ok(()) };
         let lattice = device.lattice_if_full().map_or((0, 0), |it| (it.len(), it.last_checkpoint().0));
         let has_grown = lattice.0 > held.lattice.0 || lattice.1 > held.lattice.1;
-        let has_evidence = held.evidence_bytes != evidence_bytes || has_grown || held.has_bundle;
+        let has_blocks = has_grown || held.has_bundle;
+        let awaits_merge = device.lattice_if_full().is_some_and(|it| it.disputes().await_end_of_merge());
+        let has_merged = held.awaited_merge && !awaits_merge;
         let is_written = !device.is_storage_full() && owner.unlogged_for_advice().is_empty();
 
         held.end_admitted_disputes();
@@ -93,12 +150,13 @@ impl World {
             BTreeMap::from_iter(numbers.filter(is_open).map(|number| (view.id_of(number), Doubt::default())));
         let now = HeldDoubts {
             payments: BTreeMap::new(),
-            evidence_bytes,
+            news: News::default(),
+            awaited_merge: awaits_merge,
             lattice,
             has_bundle: device.is_admitting(),
             has_admitted: held.has_bundle && has_grown,
         };
-        let earlier = std::mem::replace(held, now).payments;
+        let HeldDoubts { payments: earlier, news, .. } = std::mem::replace(held, now);
         watched.extend(&earlier);
         for (send, mut doubt) in watched {
             let Some(payment) = view.payment(&send) else { continue };
@@ -125,6 +183,7 @@ impl World {
                 }
                 _ => false,
             };
+            let has_evidence = has_blocks || news.bears_on(&send, &doubt) || has_merged && doubt.is_dispute;
             let stands = earlier.contains_key(&send) && !has_evidence;
             let was_doubted = stands && (!is_answered || doubt.is_of_earlier_sale);
             let is_clear = trace.check.allows_accepting() && trace.funds.origin == Origin::Clean;
@@ -148,6 +207,9 @@ impl World {
                 let outdated_at = root.map(|root| root.number);
                 let is_of_stand_in = device.has_stand_in();
                 let is_only_logged = trace.check == Check::Unanswered && view.trace(&send).check.allows_accepting();
+                doubt.is_of_lattice = device.owners_wallet().is_none();
+                doubt.rests_on_other_blocks = matches!(view.basis(&send), Basis::AwaitsSource(_))
+                    || matches!(trace.check, Check::Failed | Check::MaybeClaimed);
                 held.payments.insert(
                     send,
                     Doubt { is_of_earlier_sale, is_dispute, outdated_at, is_of_stand_in, is_only_logged, ..doubt },

@@ -63,6 +63,7 @@ impl Heard {
 impl World {
     pub(super) fn note_heard(&mut self, host: usize, peer: Peer, message: &Message) {
         use kestrel_light::Message::{FloodedReport, Query, Report};
+        self.hosts[host].doubts.note_message(message);
         let heard = &mut self.hosts[host].heard;
         if let Some(evidence) = evidence_in(message) {
             heard.runs.extend(evidence.runs.iter().cloned());
@@ -181,12 +182,12 @@ impl World {
                 Check::Delayed => {
                     let is_undecided = |it: &Standing| it.judgement.is_none_or(|it| it.verdict == Verdict::Waiting);
                     let device = &self.hosts[host].process.as_ref().expect("it is running").device;
-                    let awaits_backlog = device.is_behind()
-                        || device.lattice_if_full().is_some_and(|it| it.dispute_revision().is_some());
-                    ensure!(
-                        awaits_backlog || standings.iter().any(is_undecided),
-                        "{send:?} is delayed on no certified node's word"
-                    );
+                    if !standings.iter().any(is_undecided) {
+                        let has_disputes = device.lattice_if_full().is_some_and(|it| it.dispute_revision().is_some());
+                        let awaits_backlog = device.has_stand_in() && (device.is_behind() || has_disputes);
+                        ensure!(awaits_backlog, "{send:?} is delayed on no certified node's word");
+                        self.coverage.note(Event::DelayedByOwnNode);
+                    }
                 }
                 Check::Failed => {
                     ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");
