@@ -112,6 +112,27 @@ fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(8420102383, &["phone3 and the ledger have different digests"]);
 }
 
+/// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
+const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
+    "has not caught up",
+    "has not claimed",
+    "), and the ledger says (",
+    "as lost (provisional, moving 0), and it is lost (final, moving 0)",
+];
+
+/// In a line of 29 with a lying relay, queries queue for a minute, and a light wallet is still behind after 300 s.
+#[test]
+fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
+    replay_open(5449078041564, &LIGHT_WALLET_IS_BEHIND);
+}
+
+/// In a slow line of 27, a wallet is still fetching leaves after 300 s. Or the ledger has signed nothing by then, since a cheat who
+/// visited it just after its restart is on the list of gateways that it awaits.
+#[test]
+fn a_long_slow_line_settles_in_five_minutes() {
+    replay_open(91005322, &[&LIGHT_WALLET_IS_BEHIND[..], &["is still applied (provisional"]].concat());
+}
+
 /// Directed: `a_lost_payment_that_her_stand_in_has_forgotten…` in `device/tests/light/stand_in_attacks.rs`.
 #[test]
 fn a_lost_payment_that_a_stand_in_has_forgotten_stays_final_in_a_lattice_that_lacks_it() {
