@@ -80,6 +80,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [size-of-the-light-path](size-of-the-light-path.md) | Which mechanisms the tests still need, and why the light path did not shrink. |
 | | [lane-shares](lane-shares.md) | No lane of a link can starve another. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
+| | [named-heads](named-heads.md) | A dispute ends when the peer's head of that account is held, for 2.7 bytes an account. |
+| | [doubts-across-stores](doubts-across-stores.md) | The owner stays with the store that can end her doubt, and six seeds. |
 | | [disputes](disputes.md) | Verdicts first in a merge, and the price of slices by village. |
 | | [slices](slices.md) | A large bundle goes in slices, each admitted as it arrives. |
 | | [day-clock](day-clock.md) | Sends are dated by the day, and claimed in batches. |

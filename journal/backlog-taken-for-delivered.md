@@ -15,6 +15,8 @@ Our first cure dealt only with a harmless form of the same failure: a dead secon
 **Cost.** Disputed payments wait for one more session. If the link breaks before it, they wait [as after any broken download](second-link.md), even if [an equal backlog has come](equal-backlogs.md).
 
 ## What remains
+This section has since been [fixed](named-heads.md).
+
 Another peer's large bundle still ends the dispute if the backlog's link broke before that bundle was in, [even if it is the smaller](checkpoint-taken-for-a-backlog.md#a-part-that-was-undone). The stall can then accept spent money, within her limit.
 `other_blocks_pass_for_a_backlog_whose_link_has_broken` and `a_smaller_bundle_does_not_end…` show that, and are expected to fail.
 Two variants were only read, and have no test. With the ledger in reach any large bundle or checkpoint ends the dispute, though a sale then first waits for finality. And a backlog that its own peer has delivered ends the dispute of any earlier one.

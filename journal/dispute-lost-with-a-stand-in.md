@@ -14,3 +14,4 @@ An independent test of this fix found that an honest payment stays Risky after t
 Only finality ends a doubt that was carried over (`Warnings::unanswered`). A full node hears of no kiosk's disputes, so it cannot tell a merge that has ended from one that is held up.
 To end the doubt when she is level with the kiosk would bring back the bug above. The cure is for her full node to go on asking the kiosk, which was not built.
 `so_is_it_if_the_role_changes_during_the_merge` and the case `honest_sale_stays_risky_after_a_change_of_role_in_a_merge` are expected to fail. So is `the_backlog_ends_a_dispute_that_a_stand_in_has_passed_on`.
+That has since been [fixed in another way](doubts-across-stores.md).

@@ -1,6 +1,6 @@
 # Honest sales wait when one of two neighbours with the same backlog leaves
 
-This bug is open. Two cures were built, and both were undone.
+Two cures were built, and both were undone. [A third](named-heads.md) has fixed it.
 
 **Found by** an independent test of [the fix for declined backlogs](backlog-taken-for-delivered.md), which had caused it. We kept that fix, since its bug gave goods away and this one delays a sale.
 
