@@ -138,7 +138,8 @@ fn new_books_take_calls_that_come_together() {
 
 #[test]
 fn an_old_disk_does_not_replace_a_backup_that_has_a_later_change() {
-    let changes: [fn(&Books); 3] = [
+    let changes: [fn(&Books); 4] = [
+        |books| books.say_same_household(&Address([1; 32]), &Address([2; 32]), true, 1).unwrap(),
         |books| books.set_currency("USD").unwrap(),
         |books| books.name_kiosk(&Address([9; 32]), "Hill", None).unwrap(),
         |books| books.decide(&Address([1; 32]), false, 1).unwrap(),

@@ -249,6 +249,10 @@ fn after_true_decisions_each_household_is_paid_once_whatever_is_closed() {
             records.push((account, Details { lost_phone: lost.is_some(), ..household(&text) }));
             owners.insert(address(account), owner);
             closings.extend(lost.map(|lost| (lost, Some(address(account)))));
+            // The officer says so with the order, or else when the register asks.
+            if let Some(lost) = lost.filter(|_| (seed + u64::from(account)) % 2 == 0) {
+                books.say_same_household(&lost, &address(account), true, 1).unwrap();
+            }
             books.import(&list(99, records.clone()), false).unwrap();
             let host = open.iter().find(|it| Some(**it) != lost && owners[it] != owner).filter(|_| account == 13);
             for shared_phone in [None, host.map(|host| (address(account), Some(*host)))] {
@@ -257,7 +261,12 @@ fn after_true_decisions_each_household_is_paid_once_whatever_is_closed() {
                 while let Some(asked) = books.doubtful().unwrap().choose(rng) {
                     let (one, twin) = (asked.household.address.parse().unwrap(), asked.twin.as_ref());
                     let is_duplicate = twin.is_some_and(|twin| owners[&twin.address.parse().unwrap()] == owners[&one]);
-                    books.decide(&one, !is_duplicate, 1).unwrap();
+                    let closing =
+                        asked.replacement.as_ref().map(|it| [&it.account, &it.heir].map(|it| it.parse().unwrap()));
+                    match closing.filter(|[old, _]| is_duplicate && closings.contains_key(old)) {
+                        Some([old, heir]) => books.say_same_household(&old, &heir, true, 1).unwrap(),
+                        None => books.decide(&one, !is_duplicate, 1).unwrap(),
+                    }
                 }
                 let held_back = books.held_back().unwrap();
                 let latest = |mut account: Address| {
@@ -292,6 +301,43 @@ fn a_duplicate_is_shown_beside_its_namesake_however_many_share_their_number() {
     assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(10).to_string()));
 }
 
+/// Records of any likeness are closed to each other. Only an officer's answer takes one out of the rounds, and it always does.
+#[test]
+fn a_closed_household_is_replaced_exactly_when_an_officer_has_said_so() {
+    for seed in 0..40 {
+        let (rng, folder) = (&mut ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        let records = Vec::from_iter((1..9).map(|account| {
+            let [name, phone, place] = [2, 3, 2].map(|most| rng.random_range(0..most));
+            let id_number = if rng.random_bool(0.5) { format!("77{account}") } else { String::new() };
+            let details = household(&format!("Name {name}|{id_number}|{}|Camp {place}", phone * 1_111_111));
+            (account, Details { lost_phone: rng.random_bool(0.3), ..details })
+        }));
+        books.import(&list(99, records), false).unwrap();
+        let (mut closings, mut said_same) = (BTreeMap::new(), BTreeSet::new());
+        for old in 1..8 {
+            let heir = address(rng.random_range(old + 1..9));
+            closings.insert(address(old), Some(heir));
+            if let Some(is_same) = [None, Some(false), Some(true)][rng.random_range(0..3)] {
+                books.say_same_household(&address(old), &heir, is_same, 1).unwrap();
+                said_same.extend(Some(old).filter(|_| is_same));
+            }
+            books.set_closings(&closings).unwrap();
+            let replaced = BTreeSet::from_iter((1..9).filter(|it| status(&books, *it) == Status::Replaced));
+            assert_eq!(replaced, said_same, "seed {seed}");
+            for asked in books.doubtful().unwrap() {
+                let (one, twin) = (asked.household.details, asked.twin.map(|it| it.details).unwrap_or_default());
+                match asked.household.doubt.unwrap().as_str() {
+                    "id-number" => assert_eq!(one.id_number, twin.id_number, "seed {seed}"),
+                    "phone" => assert_eq!(one.phone, twin.phone, "seed {seed}"),
+                    "name" => assert_eq!((one.name, one.place), (twin.name, twin.place), "seed {seed}"),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
 /// Up to eight households may give one phone number or one ID number, and have said that they lost a phone that no list has.
 #[test]
 fn no_closing_takes_a_household_out_of_the_rounds_unasked() {
@@ -322,38 +368,180 @@ fn no_closing_takes_a_household_out_of_the_rounds_unasked() {
     }
 }
 
+/// A closed record, its heir, whether that has reported a lost phone, and whether version 9 of the books merged the two.
+const CLOSINGS: [(&str, &str, bool, bool); 11] = [
+    ("Amal||1111111|", "Emel||1111111|", false, true),
+    ("Amal|1234||", "Emel|1234||", false, true),
+    ("Amal|1234|1111111|", "Amal|1243|1111111|", false, true),
+    ("Amal|||Hill", "Amal|||Camp", false, true),
+    ("Amal|1234||Hill", "Amal|||Camp", false, true),
+    ("Amal|1234||", "Emel|||", true, true),
+    ("Amal|1234||", "Amal|1243||", true, true),
+    ("Amal||7654321|", "Bilal||7654321|", false, false),
+    ("Amal|1234|1111111|", "Bilal|5678|1111111|", false, false),
+    ("Amal|1234||", "Amal|5678||", false, false),
+    ("Amal|1234||", "Bilal|5678||", true, false),
+];
+
+/// Account 2 is closed to account 3.
+fn closed_to_heir(old: &str, heir: Details) -> (Books, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    books.import(&list(99, (1..).zip([household("Chief||7654321|"), household(old), heir])), false).unwrap();
+    books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
+    (books, folder)
+}
+
+fn status(books: &Books, account: u8) -> Status {
+    books.household(&address(account)).unwrap().unwrap().status
+}
+
 #[test]
-fn a_closing_joins_two_records_if_it_answers_the_registers_question_or_the_heirs_claim() {
-    for (old, heir, lost_phone, status) in [
-        ("Amal||1111111|", "Emel||1111111|", false, Status::Replaced),
-        ("Amal|1234||", "Emel|1234||", false, Status::Replaced),
-        ("Amal|1234|1111111|", "Amal|1243|1111111|", false, Status::Replaced),
-        ("Amal|||Hill", "Amal|||Camp", false, Status::Replaced),
-        ("Amal|1234||", "Emel|||", true, Status::Replaced),
-        ("Amal|1234||", "Amal|1243||", true, Status::Replaced),
-        ("Amal||7654321|", "Bilal||7654321|", false, Status::Doubtful),
-        ("Amal|1234|1111111|", "Bilal|5678|1111111|", false, Status::Doubtful),
-        ("Amal|1234||", "Amal|5678||", false, Status::Doubtful),
-        ("Amal|1234||", "Bilal|5678||", true, Status::Doubtful),
-    ] {
-        assert_eq!(status_once_closed(old, heir, lost_phone), status, "{old} to {heir}");
+fn a_closing_merges_two_records_when_an_officer_says_that_they_are_one_household() {
+    for (old, heir, lost_phone, _) in CLOSINGS {
+        let (books, _folder) = closed_to_heir(old, Details { lost_phone, ..household(heir) });
+        assert_eq!(status(&books, 2), Status::Doubtful, "{old} to {heir}");
+        for (is_same, expected) in [(true, Status::Replaced), (false, Status::Doubtful), (true, Status::Replaced)] {
+            books.say_same_household(&address(2), &address(3), is_same, 1).unwrap();
+            books.say_same_household(&address(2), &address(1), !is_same, 1).unwrap();
+            assert_eq!(status(&books, 2), expected, "{old} to {heir}");
+            books.check().unwrap();
+        }
     }
 }
 
-fn status_once_closed(old: &str, heir: &str, lost_phone: bool) -> Status {
-    let folder = tempfile::tempdir().unwrap();
-    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
-    let records = [household("Chief||7654321|"), household(old), Details { lost_phone, ..household(heir) }];
-    books.import(&list(99, (1..).zip(records)), false).unwrap();
-    books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
-    books.household(&address(2)).unwrap().unwrap().status
+#[test]
+fn a_closing_to_a_namesake_with_no_id_number_keeps_both_households() {
+    let (books, _folder) = closed_to_heir("Amal|1234||Hill", household("Amal|||Camp"));
+    assert_eq!(status(&books, 2), Status::Doubtful, "nobody is asked");
+    books.decide(&address(2), true, 1).unwrap();
+    assert_eq!(books.tally().unwrap().households, 3);
 }
 
-/// See journal/closing-merges.md.
 #[test]
-#[should_panic(expected = "nobody is asked")]
-fn a_closing_to_a_namesake_with_no_id_number_keeps_both_households() {
-    assert_eq!(status_once_closed("Amal|1234||Hill", "Amal|||Camp", false), Status::Doubtful, "nobody is asked");
+fn records_that_name_one_person_are_merged_unless_an_officer_says_otherwise() {
+    for (heir, lost_phone) in [("Amal|1234||", false), ("Emel|1234||", true)] {
+        let (books, _folder) = closed_to_heir("Amal|1234||", Details { lost_phone, ..household(heir) });
+        assert_eq!([2, 3].map(|it| status(&books, it)), [Status::Replaced, Status::Ok]);
+        books.say_same_household(&address(2), &address(3), false, 1).unwrap();
+        assert_eq!(status(&books, 2), Status::Doubtful);
+    }
+}
+
+#[test]
+fn a_household_that_is_closed_to_a_neighbours_stall_stays_in_the_register() {
+    let (books, _folder) = closed_to_heir("Amal|||", Details { members: 0, ..household("Bilal|||") });
+    let members = || books.details(&address(3)).unwrap().unwrap().members;
+    assert_eq!((status(&books, 2), members()), (Status::Doubtful, 0));
+    books.say_same_household(&address(2), &address(3), true, 1).unwrap();
+    assert_eq!((status(&books, 2), members()), (Status::Replaced, 3));
+}
+
+/// Makes the books in a folder those of version 9, and opens them again.
+fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
+    drop(books);
+    let downgrade =
+        "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; PRAGMA user_version = 9";
+    rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
+    Books::open(&folder.path().join(FILE)).unwrap()
+}
+
+#[test]
+fn an_upgrade_keeps_the_merges_that_the_books_had_and_infers_no_later_one() {
+    let stall = ("Amal|||", "Stall|||", false, true);
+    for (old, heir, lost_phone, was_merged) in CLOSINGS.into_iter().chain([stall]) {
+        let members = if heir == stall.1 { 0 } else { 3 };
+        let (books, folder) = closed_to_heir(old, Details { lost_phone, members, ..household(heir) });
+        let mut books = upgraded(books, &folder);
+        books.check().unwrap();
+        books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
+        if was_merged {
+            assert_eq!([2, 3].map(|it| status(&books, it)), [Status::Replaced, Status::Ok], "{old} to {heir}");
+            assert_eq!(books.tally().unwrap().households, 2);
+        } else {
+            assert_eq!(status(&books, 2), Status::Doubtful, "{old} to {heir}");
+        }
+        books.import(&list(99, [(4, household("Chief|||Camp"))]), false).unwrap();
+        books.set_closings(&[(address(2), Some(address(3))), (address(1), Some(address(4)))].into()).unwrap();
+        assert_eq!(status(&books, 1), Status::Doubtful);
+        books.check().unwrap();
+    }
+}
+
+#[test]
+fn a_widow_is_asked_about_for_a_true_reason_and_one_answer_settles_it() {
+    let widow = Details { lost_phone: true, ..household("Widow|22222||") };
+    let (mut books, _folder) = closed_to_heir("Husband|11111||", widow);
+    let doubts =
+        |books: &Books| Vec::from_iter(books.doubtful().unwrap().into_iter().map(|it| it.household.doubt.unwrap()));
+    assert_eq!(doubts(&books), ["heir", "shared-phone"]);
+    for asked in books.doubtful().unwrap() {
+        let closing = asked.replacement.unwrap();
+        assert_eq!([closing.account, closing.heir], [2, 3].map(|it| address(it).to_string()));
+    }
+    books.say_same_household(&address(2), &address(3), true, 1).unwrap();
+    assert_eq!((doubts(&books).len(), books.tally().unwrap().households), (0, 2));
+    books.import(&list(99, [(4, household("Other|11111||"))]), false).unwrap();
+    assert_eq!(doubts(&books), ["closed-account"]);
+}
+
+/// The rows of a file that gives 1.00 to each member.
+fn rows(books: &Books, place: &str) -> Vec<(u8, String)> {
+    let file = books.grants_file(&GrantScale { each: 0, per_member: 100, place: place.into() }).unwrap();
+    let row =
+        |line: &str| line.split_once(',').map(|(to, amount)| (to.parse::<Address>().unwrap().0[0], amount.to_owned()));
+    String::from_utf8(file).unwrap().lines().skip(2).filter_map(row).collect()
+}
+
+#[test]
+fn a_second_household_on_one_key_is_found_asked_about_and_paid_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let second = Details { members: 7, ..household("Bilal|22222|7654321|Valley") };
+    books.import(&list(100, [(1, household("Amal|11111|7654321|Town"))]), false).unwrap();
+    for (kiosk, details, added) in [(101, second.clone(), 1), (102, second.clone(), 0), (103, household("Amal|||"), 0)]
+    {
+        let imported = books.import(&list(kiosk, [(1, details)]), false).unwrap();
+        assert_eq!((imported.added, imported.doubtful), (added, added));
+    }
+    let mut books = upgraded(books, &folder);
+    books.set_closings(&BTreeMap::new()).unwrap();
+    let [found] = &books.find("22222").unwrap()[..] else { panic!("the second household has vanished") };
+    let account = Some(address(1).to_string());
+    assert_eq!((found.doubt.as_deref(), &found.twin, &found.shared_account), (Some("same-key"), &account, &account));
+    assert_eq!((status(&books, 1), rows(&books, "")), (Status::Ok, vec![(1, "3.00".into())]));
+
+    let bilal = found.address.parse().unwrap();
+    books.decide(&bilal, true, 1).unwrap();
+    assert_eq!((books.tally().unwrap().people, rows(&books, "")), (10, vec![(1, "10.00".into())]));
+    assert_eq!(rows(&books, "valley"), [(1, "7.00".into())]);
+    assert!(books.twins().unwrap().is_empty() && books.held_back().unwrap().is_empty());
+
+    books.set_closings(&[(address(1), Some(address(2)))].into()).unwrap();
+    while books.household(&bilal).unwrap().unwrap().status == Status::Doubtful {
+        books.decide(&bilal, true, 1).unwrap();
+    }
+    assert_eq!(rows(&books, ""), [(2, "10.00".into())]);
+
+    // Bilal gets a phone of his own.
+    books.import(&list(101, [(3, Details { phone: String::new(), ..second })]), false).unwrap();
+    assert_eq!(rows(&books, ""), [(2, "3.00".into()), (3, "7.00".into())]);
+    assert_eq!(books.doubtful().unwrap()[0].household.twin, Some(address(3).to_string()));
+    assert_eq!(books.twins().unwrap()[&address(3)], [address(1)]);
+    books.check().unwrap();
+}
+
+#[test]
+fn a_round_for_one_place_keeps_the_order_of_its_words() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let places = ["Zone A, Block B", "zone a block b", "Zone B, Block A", "Zone C, Block A"];
+    books
+        .import(&list(99, (1..).zip(places).map(|(at, place)| (at, household(&format!("N{at}|||{place}"))))), false)
+        .unwrap();
+    assert_eq!(Vec::from_iter(rows(&books, places[0]).into_iter().map(|(account, _)| account)), [1, 2]);
+    let listed = Vec::from_iter(books.places(places[0]).unwrap().into_iter().map(|it| (it.place, it.included)));
+    assert_eq!(listed, [(0, true), (2, false), (1, true)].map(|(at, included)| (places[at].to_owned(), included)));
 }
 
 /// See journal/common-number.md.
@@ -393,6 +581,7 @@ fn joining_two_excluded_accounts_brings_back_no_earlier_decision_to_pay() {
 fn an_exclusion_that_a_closing_has_ended_clears_no_other_twin() {
     let records = ["Amal|||Ford", "Amal|1234||Camp", "Amal|1234||Ford"];
     let (books, _folder) = decided_and_closed(&records, &[(3, false)], Some(3));
+    books.say_same_household(&address(1), &address(3), true, 1).unwrap();
     assert_eq!(books.tally().unwrap().households, 1);
 }
 

@@ -20,6 +20,7 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("address, time", "corrections"),
     // Those with no time are made up by a migration, from statuses that could still change.
     ("address, time, is_paid", "decisions WHERE time > 0"),
+    ("address, heir, time, is_same_household", "heirs WHERE time > 0"),
     ("address", "enrolments"),
     ("address", "kiosks"),
     ("kind, name", "names"),

@@ -9,14 +9,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::index::{self, COLUMNS, Entry};
-use super::likeness::{Likeness, Phrase};
+use super::likeness::Likeness;
 use super::statuses::{Decision, Facts, Statuses};
-use super::{Books, Details, Error, Result, spelling};
+use super::{Books, Details, Error, Result, heirs, spelling};
 use crate::grants::Fault;
-use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_FOUND: usize = 50;
-const ADDRESS_TAG: &str = "#beneficiary+code";
 
 /// It changes with every write: SQLite's counts for other connections, and for this one.
 pub(super) type DataVersion = (u64, u64);
@@ -24,16 +22,19 @@ pub(super) type DataVersion = (u64, u64);
 /// One account in the register.
 #[derive(Debug, Clone, Serialize, ToSchema)]
 pub struct Household {
-    /// Its account.
+    /// Its account, unless it has a `shared_account`. It is then an address that no key has, which only names this record.
     pub address: String,
+    /// If another household had shown its key first: their account, which gets the grants of both.
+    pub shared_account: Option<String>,
     /// The address of the kiosk that recorded it.
     pub kiosk: String,
     /// When, in seconds since 1970.
     pub time: u64,
     /// Whether it is paid.
     pub status: Status,
-    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`; or a
-    /// `shared-phone`, if its account is closed to `twin`, which is another household's.
+    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`;
+    /// a `shared-phone`, if its account is closed to `twin`, which may be another household's; `heir`, if `twin` is closed to it;
+    /// a `closed-account`, if the two are alike only by way of an account that is closed to one; or the `same-key` as `twin`.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
@@ -76,7 +77,7 @@ pub struct Doubtful {
     pub household: Household,
     /// The one that it looks like.
     pub twin: Option<Household>,
-    /// The closing to order if the two are one household with a new phone.
+    /// The closing to order if the two are one household with a new phone. If that is closed already, this only says so.
     pub replacement: Option<Replacement>,
 }
 
@@ -87,17 +88,8 @@ pub struct Replacement {
     pub account: String,
     /// The new one.
     pub heir: String,
-}
-
-/// What each household is to get.
-#[derive(Debug, Clone, Default)]
-pub struct GrantScale {
-    /// Cents for the household.
-    pub each: u64,
-    /// Further cents for each of its members.
-    pub per_member: u64,
-    /// Only the households of this place. If it is blank, all.
-    pub place: String,
+    /// Always true.
+    pub same_household: bool,
 }
 
 impl Books {
@@ -145,16 +137,29 @@ impl Books {
         for entry in entries.into_iter().take(MOST_FOUND) {
             let household = statuses.household(entry.clone());
             let twin = index::entry(&self.db, household.twin.as_deref().unwrap_or_default())?;
-            let replacement = twin.as_ref().map(|twin| self.replacement(entry, twin)).transpose()?.flatten();
+            let replacement = twin.as_ref().map(|twin| self.replacement(&statuses, entry, twin)).transpose()?.flatten();
             doubtful.push(Doubtful { household, twin: twin.map(|twin| statuses.household(twin)), replacement });
         }
         Ok(doubtful)
     }
 
     /// The twin is the old phone, unless it has itself replaced one, and was enrolled later.
-    pub(super) fn replacement(&self, doubtful: &Entry, twin: &Entry) -> Result<Option<Replacement>> {
+    pub(super) fn replacement(
+        &self,
+        statuses: &Statuses,
+        doubtful: &Entry,
+        twin: &Entry,
+    ) -> Result<Option<Replacement>> {
+        for (old, new) in [(doubtful, twin), (twin, doubtful)] {
+            if let Some(heir) = heirs::heir_of(&self.db, &old.address)?
+                && self.latest_phone(statuses, &heir)? == new.address
+            {
+                return Ok(Some(Replacement { account: old.address.clone(), heir, same_household: true }));
+            }
+        }
         let mut closed = self.db.prepare_cached("SELECT 1 FROM closings WHERE address IN (?, ?)")?;
-        if closed.exists([&doubtful.address, &twin.address])? {
+        let is_shared = doubtful.shared_account.is_some() || twin.shared_account.is_some();
+        if is_shared || closed.exists([&doubtful.address, &twin.address])? {
             return Ok(None);
         }
         let is_twin_an_heir =
@@ -162,7 +167,7 @@ impl Books {
         let is_known_to_be_new = doubtful.details.lost_phone && !twin.details.lost_phone && !is_twin_an_heir;
         let is_new = is_known_to_be_new || doubtful.enrolled() > twin.enrolled();
         let (old, new) = if is_new { (twin, doubtful) } else { (doubtful, twin) };
-        Ok(Some(Replacement { account: old.address.clone(), heir: new.address.clone() }))
+        Ok(Some(Replacement { account: old.address.clone(), heir: new.address.clone(), same_household: true }))
     }
 
     /// How many the register has.
@@ -211,32 +216,6 @@ impl Books {
         Ok(held_back)
     }
 
-    /// A file of grants for the households. The doubtful ones are in it, so that the dry run shows them as held back.
-    pub fn grants_file(&self, scale: &GrantScale) -> Result<Vec<u8>> {
-        let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
-        let mut sheet = Spreadsheet::new(&[("address", ADDRESS_TAG), ("amount", "#value")]);
-        let (wanted, mut is_wanted) = (Phrase::of(&scale.place), BTreeMap::new());
-        let mut query = self.db.prepare(
-            "SELECT address, members, place FROM households NOT INDEXED WHERE members > 0 ORDER BY time, position, address",
-        )?;
-        for row in query.query_map([], |row| <(String, u64, String)>::try_from(row))? {
-            let (address, members, place) = row?;
-            let is_there =
-                wanted.is_blank() || *is_wanted.entry(place).or_insert_with_key(|it| Phrase::of(it).matches(&wanted));
-            if is_there && matches!(statuses.of(&address), Status::Ok | Status::Doubtful) {
-                let cents = scale.each.saturating_add(scale.per_member.saturating_mul(members));
-                sheet.row([address, spreadsheet::amount(cents)]);
-            }
-        }
-        Ok(sheet.finish())
-    }
-
-    /// Whether a file has the tags of [`Self::grants_file`]. A spreadsheet may have saved it again.
-    pub fn is_grants_file(file: &[u8]) -> bool {
-        let (start, ..) = encoding_rs::UTF_8.decode(&file[..file.len().min(512)]);
-        start.split(['\r', '\n']).any(|line| line.trim_start_matches('"').starts_with(ADDRESS_TAG))
-    }
-
     /// They are derived again after any write.
     pub(super) fn statuses(&self) -> Result<Arc<Statuses>> {
         let _reading = if self.db.is_autocommit() { Some(self.one_moment()?) } else { None };
@@ -252,21 +231,31 @@ impl Books {
         Ok(statuses)
     }
 
-    fn facts(&self) -> Result<Facts> {
+    pub(super) fn facts(&self) -> Result<Facts> {
         let query = format!(
             "SELECT {COLUMNS} FROM households WHERE address IN (
                  SELECT address FROM households WHERE may_be_doubtful UNION ALL SELECT address FROM decisions
                  UNION ALL SELECT address FROM closings UNION ALL SELECT heir FROM closings)"
         );
-        let entries = self.list(&query, [], Entry::read)?.into_iter().map(|it| (it.address.clone(), it)).collect();
-        let closings = BTreeMap::from_iter(self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?);
+        let entries = self.list(&query, [], Entry::read)?;
+        let entries = BTreeMap::from_iter(entries.into_iter().map(|it| (it.address.clone(), it)));
+        let closings = self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?;
+        let (closings, mut merged) = (BTreeMap::<String, Option<String>>::from_iter(closings), BTreeSet::new());
+        for (account, heir) in &closings {
+            if let Some(old) = entries.get(account)
+                && let Some(heir) = heir.as_ref().and_then(|heir| entries.get(heir))
+                && heirs::are_merged(&self.db, old, heir)?
+            {
+                merged.insert(account.clone());
+            }
+        }
         let mut decisions = BTreeMap::<String, Vec<_>>::new();
         let query = "SELECT address, is_paid, twins, time = 0 FROM decisions ORDER BY id";
         for (address, is_paid, twins, is_migrated) in self.list(query, [], |row| <(_, _, String, _)>::try_from(row))? {
             let twins = twins.split_whitespace().map(str::to_owned).collect();
             decisions.entry(address).or_default().push(Decision { is_paid, twins, is_migrated });
         }
-        Ok(Facts { entries, closings, decisions })
+        Ok(Facts { entries, closings, merged, decisions })
     }
 }
 

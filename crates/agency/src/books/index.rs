@@ -7,16 +7,20 @@ use kestrel_lattice::debts::MOST_HEIRS;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::likeness::{Likeness, Phrase};
-use super::{Correction, Details, Error, Result, spelling};
+use super::{Correction, Details, Error, Result, heirs, second_households, spelling};
 
-pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone, is_backdated";
+pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone, is_backdated,
+    (SELECT account FROM second_households WHERE listed_as = address)";
 /// See `records.rank` in the schema.
-const COPY_FOR_HEIR: u8 = 2;
+pub(super) const COPY_FOR_HEIR: u8 = 2;
+pub(super) const FROM_VERSION_4: u8 = 0;
 
 /// One row of that table.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Entry {
     pub address: String,
+    /// See [`second_households`].
+    pub shared_account: Option<String>,
     pub kiosk: String,
     pub time: u64,
     pub position: u64,
@@ -44,9 +48,10 @@ impl Entry {
             members,
             lost_phone,
             is_backdated,
+            shared_account,
         ) = row.try_into()?;
         let details = Details { name, id_number, phone, place, members, bank: String::new(), lost_phone };
-        Ok(Self { address, kiosk, time, position, is_doubted, is_inherited, is_backdated, details })
+        Ok(Self { address, shared_account, kiosk, time, position, is_doubted, is_inherited, is_backdated, details })
     }
 
     pub fn enrolled(&self) -> (u64, u64, &str) {
@@ -54,8 +59,8 @@ impl Entry {
     }
 
     /// Of two that are alike, the lower is taken for the original. A replacement is never that, whatever its kiosk's clock says.
-    pub fn seniority(&self) -> (bool, bool, bool, (u64, u64, &str)) {
-        (self.details.lost_phone, self.is_doubted, self.is_backdated, self.enrolled())
+    pub fn seniority(&self) -> (bool, bool, bool, bool, (u64, u64, &str)) {
+        (self.shared_account.is_some(), self.details.lost_phone, self.is_doubted, self.is_backdated, self.enrolled())
     }
 }
 
@@ -79,19 +84,25 @@ pub(super) fn check(db: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Derives the row of an account again, and those of its heirs.
+/// Derives the row of an account again, and those of its second households and its heirs.
 pub(super) fn refresh(db: &Connection, address: &str) -> Result<()> {
+    for second in second_households::note(db, address)? {
+        refresh_row(db, &second)?;
+    }
     let mut address = address.to_owned();
     for _ in 0..=MOST_HEIRS {
-        match derive(db, &address)? {
-            Some(entry) => write(db, &entry)?,
-            None => remove(db, &address)?,
-        }
-        let mut heir = db.prepare_cached("SELECT heir FROM closings WHERE address = ?")?;
-        let Some(heir) = heir.query_row([&address], |row| row.get(0)).optional()?.flatten() else { break };
+        refresh_row(db, &address)?;
+        let Some(heir) = heirs::heir_of(db, &address)? else { break };
         address = heir;
     }
     Ok(())
+}
+
+fn refresh_row(db: &Connection, address: &str) -> Result<()> {
+    match derive(db, address)? {
+        Some(entry) => write(db, &entry),
+        None => remove(db, address),
+    }
 }
 
 pub(super) fn entry(db: &Connection, address: &str) -> Result<Option<Entry>> {
@@ -100,17 +111,29 @@ pub(super) fn entry(db: &Connection, address: &str) -> Result<Option<Entry>> {
 }
 
 fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
-    let mut entry = match (first_record(db, address)?, predecessor(db, address)?) {
+    if let Some(account) = second_households::account_of(db, address)? {
+        return match second_households::of(db, &account)?.into_iter().find(|it| it.address == address) {
+            Some(second) => corrected(db, address, Some(second)),
+            None => Ok(None),
+        };
+    }
+    let entry = match (first_record(db, address)?, predecessor(db, address)?) {
         (None | Some((_, COPY_FOR_HEIR)), Some(old)) => {
             Some(Entry { address: address.into(), is_inherited: true, ..old })
         }
-        (Some((mut stall, _)), Some(old)) if stall.details.members == 0 && old.details.members > 0 => {
-            stall.details.members = old.details.members;
-            Some(Entry { is_inherited: true, ..stall })
-        }
-        (Some((own, _)), Some(_)) => Some(with_earlier_corrections(db, &own)?),
+        (Some((own, _)), Some(_)) => Some(with_earlier_phones(db, &own)?),
         (own, _) => own.map(|(own, _)| own),
     };
+    corrected(db, address, entry)
+}
+
+/// Whether an heir has no record of its own, and so has that of this closed account.
+pub(super) fn is_copy_of(db: &Connection, heir: &str, old: &Entry) -> Result<bool> {
+    let has_record = first_record(db, heir)?.is_some_and(|(_, rank)| rank != COPY_FOR_HEIR);
+    Ok(!has_record && predecessor(db, heir)?.is_some_and(|it| it.address == old.address))
+}
+
+fn corrected(db: &Connection, address: &str, mut entry: Option<Entry>) -> Result<Option<Entry>> {
     let mut corrections = db.prepare_cached(
         "SELECT agency, time, name, id_number, phone, place, members, lost_phone FROM corrections WHERE address = ? ORDER BY id",
     )?;
@@ -122,24 +145,29 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
     Ok(entry)
 }
 
+/// A stall gets the members of its owner's household, if that is closed to it.
+///
 /// A household that tells a kiosk again what the agency has corrected on its earlier phone keeps the correction.
 /// Only the members and the place decide what is paid. It is still compared under the earlier phone's other details.
-fn with_earlier_corrections(db: &Connection, heir: &Entry) -> Result<Entry> {
-    let mut corrected = heir.clone();
+fn with_earlier_phones(db: &Connection, heir: &Entry) -> Result<Entry> {
+    let (mut entry, present) = (heir.clone(), corrected(db, &heir.address, Some(heir.clone()))?.unwrap_or_default());
     for old in closed_to(db, &heir.address)?.iter().filter(|old| old.details.members > 0) {
-        let Some(said) = uncorrected(db, old)? else { continue };
-        let is_own = is_earlier_phone(&said, &heir.details) || is_earlier_phone(&old.details, &heir.details);
-        if !is_own || are_told_apart(db, old, heir)? {
+        if !heirs::are_one_household(db, old, &present)? {
             continue;
         }
-        if said.members != old.details.members && said.members == heir.details.members {
-            corrected.details.members = old.details.members;
+        if heir.details.members == 0 {
+            (entry.details.members, entry.is_inherited) = (old.details.members, true);
+            break;
         }
-        if said.place != old.details.place && Phrase::of(&said.place).matches(&Phrase::of(&heir.details.place)) {
-            corrected.details.place.clone_from(&old.details.place);
+        let Some(said) = uncorrected(db, old)? else { continue };
+        if said.members != old.details.members && said.members == heir.details.members {
+            entry.details.members = old.details.members;
+        }
+        if said.place != old.details.place && Phrase::of(&said.place).reads_as(&Phrase::of(&heir.details.place)) {
+            entry.details.place.clone_from(&old.details.place);
         }
     }
-    Ok(corrected)
+    Ok(entry)
 }
 
 /// What a kiosk has recorded of an account, or else of the one whose place it has taken.
@@ -155,32 +183,30 @@ fn uncorrected(db: &Connection, account: &Entry) -> Result<Option<Details>> {
     Ok(None)
 }
 
-fn is_earlier_phone(old: &Details, heir: &Details) -> bool {
-    let (likeness, other) = (Likeness::of(heir), Likeness::of(old));
-    let [has_name, has_id_number, _] = likeness.closeness(&other);
-    if heir.lost_phone { has_name || has_id_number } else { has_name && !likeness.contradicts(&other) }
-}
-
-fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
-    let mut query = db.prepare_cached(
-        "SELECT 1 WHERE (SELECT is_paid FROM decisions WHERE address = ? AND instr(twins, ?) ORDER BY id DESC LIMIT 1)",
-    )?;
-    Ok(query.exists([&one.address, &other.address])? || query.exists([&other.address, &one.address])?)
-}
-
-/// With its rank.
 fn first_record(db: &Connection, address: &str) -> Result<Option<(Entry, u8)>> {
+    Ok(records(db, address)?.into_iter().next())
+}
+
+/// Each with its rank. The one that counts comes first.
+pub(super) fn records(db: &Connection, address: &str) -> Result<Vec<(Entry, u8)>> {
     let mut query = db.prepare_cached(&format!(
         "SELECT {COLUMNS}, rank FROM records, (SELECT 0 AS is_inherited) WHERE address = ?1
          ORDER BY rank, is_doubted, kiosk IS NOT (SELECT registrars.kiosk FROM registrars WHERE registrars.address = ?1),
-             is_backdated, time, kiosk, position, name, id_number, phone, place, members, lost_phone LIMIT 1"
+             is_backdated, time, kiosk, position, name, id_number, phone, place, members, lost_phone"
     ))?;
-    Ok(query.query_row([address], |row| Ok((Entry::read(row)?, row.get("rank")?))).optional()?)
+    let records = query.query_map([address], |row| Ok((Entry::read(row)?, row.get("rank")?)))?;
+    Ok(records.collect::<rusqlite::Result<_>>()?)
 }
 
-/// Of the accounts that are closed to this one, the most senior household, or else the most senior stall.
+/// Of the accounts that are closed to this one, the most senior household, or else the most senior stall. Among those, one that an
+/// officer has called the same household comes first, and one that was called another comes last.
 fn predecessor(db: &Connection, heir: &str) -> Result<Option<Entry>> {
-    Ok(closed_to(db, heir)?.into_iter().min_by_key(|old| old.details.members == 0))
+    let mut candidates = Vec::new();
+    for old in closed_to(db, heir)? {
+        let answer = heirs::answer(db, &old.address, heir)?;
+        candidates.push(((old.details.members == 0, answer != Some(true), answer == Some(false)), old));
+    }
+    Ok(candidates.into_iter().min_by_key(|(order, _)| *order).map(|(_, old)| old))
 }
 
 /// The most senior first.
@@ -193,12 +219,13 @@ fn closed_to(db: &Connection, heir: &str) -> Result<Vec<Entry>> {
 }
 
 fn write(db: &Connection, entry: &Entry) -> Result<()> {
-    let Entry { address, kiosk, time, position, is_doubted, is_inherited, is_backdated, details } = entry;
+    let Entry { address, shared_account, kiosk, time, position, is_doubted, is_inherited, is_backdated, details } =
+        entry;
     let Details { name, id_number, phone, place, members, lost_phone, .. } = details;
     remove(db, address)?;
     let likeness = Likeness::of(details);
     let (id_key, phone_key, name_key) = (likeness.id_number.as_deref(), likeness.rough_phone(), likeness.rough_name());
-    let mut may_be_doubtful = *is_doubted || *lost_phone;
+    let mut may_be_doubtful = *is_doubted || *lost_phone || shared_account.is_some();
     for (column, key) in [("id_key", id_key), ("phone_key", phone_key), ("name_key", Some(&name_key))] {
         // If several other rows have this key, they are all marked already.
         let mark = format!(
@@ -210,8 +237,8 @@ fn write(db: &Connection, entry: &Entry) -> Result<()> {
         db.prepare_cached("INSERT INTO households VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
     let origin = params![address, kiosk, time, position, is_doubted, is_inherited];
     let said = params![name, id_number, phone, place, members, lost_phone];
-    let id = insert
-        .insert(&[origin, said, params![id_key, phone_key, name_key, may_be_doubtful, is_backdated]].concat()[..])?;
+    let rest = params![id_key, phone_key, name_key, may_be_doubtful, is_backdated];
+    let id = insert.insert(&[origin, said, rest].concat()[..])?;
     let words = [spelling::words(name), spelling::words(place)].concat().join(" ");
     db.prepare_cached("INSERT INTO household_words (rowid, words) VALUES (?, ?)")?.execute(params![id, words])?;
     Ok(())

@@ -156,6 +156,11 @@ impl Phrase {
         self.joined == other.joined || self.sorted == other.sorted
     }
 
+    /// The same, with the words in one order. "Zone A, Block B" is not "Zone B, Block A".
+    pub fn reads_as(&self, other: &Self) -> bool {
+        self.joined == other.joined
+    }
+
     fn letters(&self) -> String {
         let mut letters = Vec::from_iter(self.joined.chars().filter(|next| *next != ' '));
         letters.sort_unstable();

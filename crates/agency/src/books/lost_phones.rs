@@ -27,8 +27,12 @@ impl Books {
     fn replaced_phones(&self) -> Result<Vec<String>> {
         let (statuses, mut replaced) = (self.statuses()?, Vec::new());
         for report in statuses.with(Status::Doubtful).filter(|entry| entry.details.lost_phone) {
-            // The phone that it has replaced is closed already.
-            if self.db.prepare_cached("SELECT 1 FROM closings WHERE heir = ?")?.exists([&report.address])? {
+            // The phone that it has replaced is closed already, or its own is.
+            if self
+                .db
+                .prepare_cached("SELECT 1 FROM closings WHERE heir = ?1 OR address = ?1")?
+                .exists([&report.address])?
+            {
                 continue;
             }
             let (likeness, mut twins) = (Likeness::of(&report.details), Vec::new());
@@ -45,7 +49,7 @@ impl Books {
                 twins.truncate(1);
             }
             for twin in twins {
-                replaced.extend(self.replacement(report, &twin)?.map(|closing| closing.account));
+                replaced.extend(self.replacement(&statuses, report, &twin)?.map(|closing| closing.account));
             }
         }
         Ok(replaced)

@@ -9,7 +9,9 @@
 //! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
 //! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
 //! | `index`, `statuses` | what is derived from those: each account's details, and whether it is paid |
-//! | `households` | reading and searching the register |
+//! | `heirs`, `earlier_merges` | whether a closed account and its heir are one household |
+//! | `second_households` | further households that have shown one key |
+//! | `households`, `grants_file` | reading and searching the register, and the file of grants that is made from it |
 //! | `lost_phones` | the phones that are reported lost, and not yet ordered closed |
 //! | `kiosks` | the kiosks' names |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
@@ -22,7 +24,10 @@ mod backup;
 mod bank;
 mod desk;
 mod details;
+mod earlier_merges;
 mod files;
+mod grants_file;
+mod heirs;
 mod households;
 mod index;
 mod kiosks;
@@ -33,6 +38,7 @@ mod proposals;
 mod records;
 mod rounds;
 mod sealing;
+mod second_households;
 mod spelling;
 mod staff;
 mod statuses;
@@ -51,7 +57,8 @@ use rusqlite::{Batch, Connection, ErrorCode, OptionalExtension, Row, Transaction
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::{Correction, Details};
 pub use self::files::remove_drafts;
-pub use self::households::{Doubtful, GrantScale, Household, Replacement, Status, Tally};
+pub use self::grants_file::{GrantScale, Place};
+pub use self::households::{Doubtful, Household, Replacement, Status, Tally};
 pub use self::kiosks::Kiosk;
 pub use self::overpayments::GrantForSend;
 pub use self::proposals::{Call, LogLine, Proposal};
@@ -74,9 +81,10 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/7-checks.sql"),
     include_str!("schema/8-approvals.sql"),
     include_str!("schema/9-held-sums.sql"),
+    include_str!("schema/10-heirs.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
-const INDEXED_SINCE: usize = 9;
+const INDEXED_SINCE: usize = 10;
 /// In bytes.
 const SMALLEST_PAGE: u64 = 512;
 /// A write waits this long for another to end. Reads never wait.
@@ -156,6 +164,8 @@ impl Books {
         let mut db = Connection::open(path)?;
         db.busy_timeout(WAIT_FOR_WRITER)?;
         db.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536")?;
+        // Stale copies in the free space of pages would go into backups, where no check reads them.
+        db.execute_batch("PRAGMA secure_delete = FAST")?;
         db.set_prepared_statement_cache_capacity(32);
         db.set_transaction_behavior(TransactionBehavior::Immediate);
         migrate(&mut db, MIGRATIONS)?;
@@ -186,7 +196,9 @@ impl Books {
     /// The same for the part that decides whom a round pays.
     pub fn check_register(&self) -> Result<()> {
         let _reading = self.one_moment()?;
-        for table in ["records", "corrections", "decisions", "registrars", "households", "names"] {
+        for table in
+            ["records", "corrections", "decisions", "heirs", "second_households", "registrars", "households", "names"]
+        {
             self.check_integrity(table)?;
         }
         index::check(&self.db)

@@ -7,7 +7,7 @@ use rusqlite::{Connection, params};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Books, Correction, Details, Error, KioskList, Registration, Result, Status, index};
+use super::{Books, Correction, Details, Error, KioskList, Registration, Result, Status, index, second_households};
 
 const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
 const LATEST_TIME: u64 = i64::MAX as u64;
@@ -15,11 +15,11 @@ const LATEST_TIME: u64 = i64::MAX as u64;
 /// What reading a kiosk's list has done.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Imported {
-    /// The accounts that had no record before.
+    /// The households that had no record before.
     pub added: usize,
     /// How many more accounts wait for a decision. A new record can also show that one from another list is its duplicate.
     pub doubtful: usize,
-    /// The accounts that had a record already.
+    /// The households that had a record already.
     pub known: usize,
     /// The records that were damaged at the kiosk, and are left out. The list may have a sound copy of each too.
     pub damaged: usize,
@@ -44,13 +44,14 @@ impl Books {
         for (position, registration) in (0..).zip(&list.registrations) {
             // A kiosk's clock may have gone back, but its list is in the order of enrolment.
             time = registration.time.clamp(time, LATEST_TIME);
-            if has_record(&db, &registration.address)? {
-                imported.known += 1;
-            } else {
-                imported.added += 1;
-            }
+            let households = count_households(&db, &registration.address)?;
             let source = Source { kiosk: &kiosk, position, is_doubted: is_kiosk_closed, is_backdated: time < latest };
             add_record(&db, &Registration { time, ..registration.clone() }, source)?;
+            if count_households(&db, &registration.address)? > households {
+                imported.added += 1;
+            } else {
+                imported.known += 1;
+            }
         }
         db.execute(
             "INSERT INTO kiosks (address, last_list) VALUES (?1, ?2)
@@ -154,7 +155,7 @@ impl Books {
         let on_chain = BTreeSet::from_iter(closings.iter().map(text));
         let noted = BTreeSet::from_iter(self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?);
         if noted == on_chain {
-            return Ok(());
+            return self.keep_earlier_merges();
         }
         let db = self.db.transaction()?;
         for (account, _) in noted.difference(&on_chain) {
@@ -166,8 +167,17 @@ impl Books {
         for heir in noted.symmetric_difference(&on_chain).filter_map(|(_, heir)| heir.as_ref()) {
             index::refresh(&db, heir)?;
         }
-        Ok(db.commit()?)
+        db.commit()?;
+        self.keep_earlier_merges()
     }
+}
+
+/// How many have shown this account's key.
+fn count_households(db: &Connection, address: &Address) -> Result<usize> {
+    if !has_record(db, address)? {
+        return Ok(0);
+    }
+    Ok(1 + second_households::of(db, &address.to_string())?.len())
 }
 
 fn has_record(db: &Connection, address: &Address) -> Result<bool> {

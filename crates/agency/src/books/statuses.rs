@@ -1,11 +1,10 @@
 //! Which accounts of the register are paid. It is a pure function of their details, the closings and people's decisions.
 //!
-//! 1. Closings join accounts into *successions*: the phones that one household has had. That takes somebody's word that the two are
-//!    one household, since an account can be closed to a neighbour's phone too. Without it, a person is asked.
+//! 1. Closings join accounts into *successions*: the phones that one household has had. An account can be closed to a
+//!    neighbour's phone too, so only some closings do (see `heirs`). About the others a person is asked.
 //! 2. The successions are judged from the most senior on. One that looks like a more senior one is doubtful, until a person
 //!    who was shown that twin has decided. So nobody can stop a neighbour's grant by giving her number.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::MOST_HEIRS;
@@ -24,6 +23,8 @@ pub(super) struct Facts {
     pub entries: BTreeMap<String, Entry>,
     /// Each closed account, with its heir unless that is the agency.
     pub closings: BTreeMap<String, Option<String>>,
+    /// The closed accounts that are one household with their heirs.
+    pub merged: BTreeSet<String>,
     /// By address, the earliest first.
     pub decisions: BTreeMap<String, Vec<Decision>>,
 }
@@ -79,7 +80,7 @@ struct Judging<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
+pub(super) enum Kind {
     Household,
     Stall,
 }
@@ -124,29 +125,34 @@ impl Statuses {
         self.accounts.get(address).map_or(&[], |(_, verdict)| &verdict.twins)
     }
 
-    pub fn household(&self, Entry { address, kiosk, time, details, .. }: Entry) -> Household {
+    pub fn household(&self, Entry { address, shared_account, kiosk, time, details, .. }: Entry) -> Household {
         let doubt = self.accounts.get(&address).and_then(|(_, verdict)| verdict.doubt).map(str::to_owned);
         let (status, twin) = (self.of(&address), self.twins_of(&address).first().cloned());
-        Household { address, kiosk, time, status, doubt, twin, details }
+        Household { address, shared_account, kiosk, time, status, doubt, twin, details }
     }
 }
 
 impl Facts {
     fn successions(&self) -> Vec<Succession<'_>> {
-        let (mut closed_to, mut unread) = (ClosedTo::new(), Vec::new());
+        let (mut closed_to, mut unread) = (BTreeMap::<&str, Vec<_>>::new(), Vec::new());
         for entry in self.entries.values() {
             match self.closings.get(&entry.address) {
                 Some(Some(heir)) if self.entries.contains_key(heir) => closed_to.entry(heir).or_default().push(entry),
                 _ => unread.push(Succession { accounts: vec![entry], host: None }),
             }
         }
-        let (mut successions, first_holders) = (Vec::new(), self.first_holders());
+        let mut successions = Vec::new();
         while let Some(mut succession) = unread.pop() {
             let host = succession.host.unwrap_or(succession.latest());
             let mut next = 0;
             while let Some(&heir) = succession.accounts.get(next) {
-                let others = take_earlier_phones(self, &first_holders, heir, &mut closed_to, &mut succession.accounts);
-                unread.extend(others.into_iter().map(|other| Succession { accounts: vec![other], host: Some(host) }));
+                for old in closed_to.remove(heir.address.as_str()).unwrap_or_default() {
+                    if self.merged.contains(&old.address) {
+                        succession.accounts.push(old);
+                    } else {
+                        unread.push(Succession { accounts: vec![old], host: Some(host) });
+                    }
+                }
                 next += 1;
             }
             successions.push(succession);
@@ -173,19 +179,11 @@ impl Facts {
         line.take(MOST_HEIRS + 1).find(|heir| self.entries.contains_key(*heir))
     }
 
-    /// Only for the keys that the parties to a closing look for.
-    fn first_holders(&self) -> FirstHolders<'_> {
-        let parties = self.closings.iter().filter_map(|(old, heir)| Some([old, heir.as_ref()?])).flatten();
-        let parties = parties.filter_map(|address| self.entries.get(address));
-        let wanted = BTreeSet::from_iter(parties.flat_map(|entry| Likeness::of(&entry.details).looks_for()));
-        let mut holders = FirstHolders::new();
-        for entry in self.entries.values() {
-            for key in Likeness::of(&entry.details).filed_under().into_iter().filter(|key| wanted.contains(key)) {
-                let first = holders.entry((Kind::of(entry), key)).or_insert(entry);
-                *first = std::cmp::min_by_key(*first, entry, |it| it.seniority());
-            }
-        }
-        holders
+    /// The account at which a programme may have paid a household.
+    fn paid_at<'a>(&self, entry: &'a Entry) -> Option<&'a String> {
+        let Some(account) = &entry.shared_account else { return Some(&entry.address) };
+        let was_let_in = self.decisions.get(&entry.address)?.iter().any(|decision| decision.is_paid);
+        if was_let_in { Some(account) } else { None }
     }
 
     fn decisions_about(&self, succession: &Succession) -> impl Iterator<Item = &Decision> {
@@ -241,7 +239,7 @@ impl Facts {
 
     /// Whether a person has said that any two of their accounts are two households. A later exclusion may have other reasons,
     /// so it takes that back only if they have one name or one ID number.
-    fn are_distinct(&self, one: &[&Entry], other: &[&Entry]) -> bool {
+    pub fn are_distinct(&self, one: &[&Entry], other: &[&Entry]) -> bool {
         let is_cleared = |decided: &Entry, twin: &Entry| {
             let decisions = self.decisions.get(&decided.address).into_iter().flatten();
             let answers = Vec::from_iter(decisions.filter(|it| it.twins.contains(&twin.address)).map(|it| it.is_paid));
@@ -254,14 +252,8 @@ impl Facts {
         one.iter().any(|one| other.iter().any(|other| is_cleared(one, other) || is_cleared(other, one)))
     }
 
-    fn latest_decision(&self, entry: &Entry) -> Option<&Decision> {
+    pub fn latest_decision(&self, entry: &Entry) -> Option<&Decision> {
         self.decisions.get(&entry.address)?.last()
-    }
-
-    /// The twins that were shown when any of these accounts was last excluded.
-    fn originals_of(&self, accounts: &[&Entry]) -> impl Iterator<Item = &String> {
-        let latest = accounts.iter().filter_map(|entry| self.latest_decision(entry));
-        latest.filter(|decision| !decision.is_paid).filter_map(|decision| decision.twins.first())
     }
 
     /// Whether a person has decided about either, in view of the other. An exclusion names twins that nobody was shown, so it
@@ -274,103 +266,14 @@ impl Facts {
     }
 }
 
-/// By heir, the accounts that are closed to it.
-type ClosedTo<'a> = BTreeMap<&'a str, Vec<&'a Entry>>;
-
-/// The most senior record with each key. Every other one that has the key is shown beside it.
-type FirstHolders<'a> = BTreeMap<(Kind, Key), &'a Entry>;
-
-/// Moves an heir's own earlier phones into its succession, and returns the other accounts that are closed to it.
-fn take_earlier_phones<'a>(
-    facts: &Facts,
-    first_holders: &FirstHolders,
-    heir: &Entry,
-    closed_to: &mut ClosedTo<'a>,
-    own: &mut Vec<&'a Entry>,
-) -> Vec<&'a Entry> {
-    let (likeness, count) = (Likeness::of(&heir.details), own.len());
-    let (mut closed, mut others) = (closed_to.remove(heir.address.as_str()).unwrap_or_default(), Vec::new());
-    closed.sort_by_cached_key(|old| (Reverse(likeness.closeness(&Likeness::of(&old.details))), old.seniority()));
-    let mut family = Vec::from_iter(own.iter().flat_map(|account| lineage(facts, account, closed_to)));
-    for old in closed {
-        let lineage = lineage(facts, old, closed_to);
-        if is_one_household(facts, first_holders, (old, &lineage), (heir, &family)) {
-            own.push(old);
-            family.extend(lineage);
-        } else {
-            others.push(old);
-        }
-    }
-    // An heir that says that it replaces a phone has the closest. Once a person has let it be paid as it is, that takes its name.
-    let is_claim_open = !facts.latest_decision(heir).is_some_and(|decision| decision.is_paid);
-    let may_be_own = |old: &&'a Entry| {
-        let other = Likeness::of(&old.details);
-        let is_claimed = (heir.is_inherited || (is_claim_open && !likeness.contradicts(&other)))
-            && !facts.are_distinct(&lineage(facts, old, closed_to), own);
-        Kind::of(old) == Kind::of(heir) && (likeness.has_name_of(&other) || is_claimed)
-    };
-    if own.len() == count
-        && (heir.details.lost_phone || heir.is_inherited)
-        && let Some(closest) = others.iter().position(may_be_own)
-    {
-        own.push(others.remove(closest));
-    }
-    others
-}
-
-/// Whether the records or an officer say that a closed account and its heir are one household. Each comes with its other phones.
-fn is_one_household(
-    facts: &Facts,
-    first_holders: &FirstHolders,
-    (old, lineage): (&Entry, &[&Entry]),
-    (heir, family): (&Entry, &[&Entry]),
-) -> bool {
-    if !is_alike(old, heir) || are_strangers(old, heir) || facts.are_distinct(lineage, family) {
-        return false;
-    }
-    if facts.originals_of(family).any(|original| has(lineage, original)) {
-        return true;
-    }
-    // The closing is an officer's answer only if the register has asked about this pair.
-    let is_shown_beside = |one: &Entry, others: &[&Entry]| {
-        let keys = Likeness::of(&one.details).looks_for().into_iter();
-        keys.filter_map(|key| first_holders.get(&(Kind::of(one), key))).any(|first| has(others, &first.address))
-    };
-    let was_asked = is_shown_beside(old, family) || is_shown_beside(heir, lineage);
-    let has_third = |one, other| facts.originals_of(one).any(|original| !has(other, original));
-    let (likeness, other) = (Likeness::of(&heir.details), Likeness::of(&old.details));
-    match likeness.closeness(&other) {
-        _ if likeness.contradicts(&other) => was_asked,
-        [true, ..] => true,
-        [_, has_id_number, _] => {
-            was_asked && (has_id_number || !(has_third(lineage, family) || has_third(family, lineage)))
-        }
-    }
-}
-
-/// Whether they differ both in name and in ID number.
-fn are_strangers(one: &Entry, other: &Entry) -> bool {
-    let (one, other) = (Likeness::of(&one.details), Likeness::of(&other.details));
-    one.contradicts(&other) && !one.has_name_of(&other)
-}
-
-fn has(accounts: &[&Entry], address: &str) -> bool {
+pub(super) fn has(accounts: &[&Entry], address: &str) -> bool {
     accounts.iter().any(|entry| entry.address == address)
 }
 
-/// An account, and those that look like its earlier phones.
-fn lineage<'a>(facts: &Facts, account: &'a Entry, closed_to: &ClosedTo<'a>) -> Vec<&'a Entry> {
-    let (mut lineage, mut next) = (vec![account], 0);
-    while let Some(&heir) = lineage.get(next) {
-        let closed = closed_to.get(heir.address.as_str()).into_iter().flatten();
-        lineage.extend(closed.filter(|old| is_alike(old, heir) && !facts.are_distinct(&[old], &[heir])));
-        next += 1;
-    }
-    lineage
-}
-
-fn is_alike(old: &Entry, heir: &Entry) -> bool {
-    Kind::of(old) == Kind::of(heir) && Likeness::of(&heir.details).resembles(&Likeness::of(&old.details))
+/// What two records have in common, as a person who is shown them can see.
+fn shared_detail(one: &Entry, twin: &Entry) -> Option<&'static str> {
+    let filed_under = Likeness::of(&twin.details).filed_under();
+    Likeness::of(&one.details).looks_for().iter().find(|key| filed_under.contains(key)).map(Key::doubt)
 }
 
 impl<'a> Succession<'a> {
@@ -380,6 +283,15 @@ impl<'a> Succession<'a> {
 
     fn has_any(&self, addresses: &[String]) -> bool {
         self.accounts.iter().any(|entry| addresses.contains(&entry.address))
+    }
+
+    /// Why it is shown beside a twin. They may be alike only by way of accounts that are closed to them.
+    fn doubt_beside(&self, twin: &Self) -> &'static str {
+        match shared_detail(self.latest(), twin.latest()) {
+            Some(detail) => detail,
+            None if twin.host.is_some_and(|host| has(&self.accounts, &host.address)) => "heir",
+            None => "closed-account",
+        }
     }
 
     /// Why it needs a decision even if it is like no other.
@@ -424,15 +336,15 @@ impl Judging<'_> {
         }
     }
 
-    /// The more senior successions that one looks like, each with the reason. Those that are paid come first.
-    fn twins(&self, kind: Kind, likenesses: &[Likeness]) -> Vec<(usize, &'static str)> {
+    /// The more senior successions that one looks like. Those that are paid come first.
+    fn twins(&self, kind: Kind, likenesses: &[Likeness]) -> Vec<usize> {
         let keys = Vec::from_iter(likenesses.iter().flat_map(Likeness::looks_for).map(|key| (kind, key)));
         let mut twins = Vec::new();
         for holders in [&self.first_paid_with, &self.first_with, &self.first_barred_with] {
             for key in &keys {
                 for &twin in holders.get(key).into_iter().flatten() {
-                    if twins.iter().all(|(known, _)| *known != twin) {
-                        twins.push((twin, key.1.doubt()));
+                    if !twins.contains(&twin) {
+                        twins.push(twin);
                     }
                 }
             }
@@ -440,26 +352,37 @@ impl Judging<'_> {
         twins
     }
 
-    fn verdict(&self, succession: &Succession, twins: &[(usize, &'static str)]) -> Verdict {
+    fn verdict(&self, succession: &Succession, twins: &[usize]) -> Verdict {
         if self.facts.closings.contains_key(&succession.latest().address) {
             return self.verdict_of_closed(succession);
         }
+        let twins = twins.iter().map(|twin| &self.successions[*twin]);
         let (compared, mut twins): (Vec<_>, Vec<_>) =
-            twins.iter().partition(|(twin, _)| self.facts.were_compared(succession, &self.successions[*twin]));
+            twins.partition(|twin| self.facts.were_compared(succession, twin));
         let own_doubt = succession.own_doubt();
+        let shared_account = self.undecided_shared_account(succession);
         let status = match self.facts.decision(succession) {
             Some(false) => Status::Excluded,
-            _ if !twins.is_empty() => Status::Doubtful,
+            _ if !twins.is_empty() || shared_account.is_some() => Status::Doubtful,
             None if own_doubt.is_some() => Status::Doubtful,
             _ => Status::Ok,
         };
         twins.extend(compared);
         let doubt = match twins.first() {
-            Some(&(_, likeness)) if own_doubt != Some("closed-kiosk") => Some(likeness),
-            _ => own_doubt,
+            _ if own_doubt == Some("closed-kiosk") => own_doubt,
+            _ if shared_account.is_some() => Some("same-key"),
+            Some(twin) => Some(succession.doubt_beside(twin)),
+            None => own_doubt,
         };
-        let twins = twins.iter().map(|&(twin, _)| self.successions[twin].latest().address.clone()).collect();
-        Verdict { status, doubt, twins }
+        let twins = shared_account.into_iter().chain(twins.iter().map(|twin| &twin.latest().address));
+        Verdict { status, doubt, twins: twins.cloned().collect() }
+    }
+
+    /// The account whose key a second household has shown, until a person has decided to pay both households there.
+    fn undecided_shared_account<'a>(&self, succession: &Succession<'a>) -> Option<&'a String> {
+        let account = succession.latest().shared_account.as_ref()?;
+        let is_decided = self.facts.decisions_about(succession).any(|it| it.is_paid && it.twins.contains(account));
+        if is_decided { None } else { Some(account) }
     }
 
     /// A household whose money goes to another household's phone stays in the register, and a person says whether it is paid.
@@ -477,15 +400,16 @@ impl Judging<'_> {
     }
 
     /// A programme may have paid a duplicate before the original's list came, or before a person decided.
-    fn note_duplicates(&mut self, at: usize, twins: &[(usize, &'static str)], outcome: &mut Statuses) {
+    fn note_duplicates(&mut self, at: usize, twins: &[usize], outcome: &mut Statuses) {
         let mut note = |original: usize, duplicate: usize| {
             for account in &self.successions[original].accounts {
                 let known = outcome.duplicates.entry(account.address.clone()).or_default();
-                known.extend(self.successions[duplicate].accounts.iter().map(|entry| entry.address.clone()));
+                let paid_at = self.successions[duplicate].accounts.iter().filter_map(|it| self.facts.paid_at(it));
+                known.extend(paid_at.filter(|address| **address != account.address).cloned());
             }
         };
         let mut line = BTreeSet::new();
-        for &(twin, _) in twins.iter().filter(|(twin, _)| self.statuses[*twin] != Status::Ok) {
+        for &twin in twins.iter().filter(|twin| self.statuses[**twin] != Status::Ok) {
             line.insert(twin);
             line.extend(&self.unpaid_lines[twin]);
         }
@@ -500,7 +424,7 @@ impl Judging<'_> {
             }
         } else {
             // One original of each twin will do, and keeps a long chain of duplicates from taking quadratic time.
-            originals.extend(twins.iter().filter_map(|&(twin, _)| self.originals[twin].first()));
+            originals.extend(twins.iter().filter_map(|&twin| self.originals[twin].first()));
             originals.iter().for_each(|original| note(*original, at));
         }
         self.originals.push(originals);
@@ -513,7 +437,7 @@ impl Verdict {
 }
 
 impl Kind {
-    fn of(entry: &Entry) -> Self {
+    pub fn of(entry: &Entry) -> Self {
         if entry.details.members > 0 { Self::Household } else { Self::Stall }
     }
 }

@@ -1,12 +1,15 @@
 //! `kestrel close` and `kestrel closings`.
 
+use std::io::IsTerminal;
+
 use anyhow::{Result, bail, ensure};
 use kestrel_lattice::Address;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use crate::client::agrees;
 use crate::client::api::Api;
-use crate::client::words::{amount, list, text};
+use crate::client::words::{amount, list, money, text};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,14 +18,40 @@ pub struct Args {
     /// Who gets its money: its owner's new address, or the word `agency`. Check that address with her by another channel
     #[arg(long, value_name = "ADDRESS")]
     heir: String,
+    /// The heir is the same household, so the register merges the two records
+    #[arg(long, conflicts_with = "other_household")]
+    same_household: bool,
+    /// The heir is another household, such as a neighbour who lends a phone, so both records stay
+    #[arg(long)]
+    other_household: bool,
+    /// Show both accounts, and close nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask first, even on a terminal
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     node: super::Node,
 }
 
-pub fn close(Args { account, heir, node }: &Args) -> Result<()> {
-    let api = node.api()?;
-    let heir: Address = if heir == "agency" { text(&api.get("console")?["agency"]).parse()? } else { heir.parse()? };
-    let order = json!({ "account": account.to_string(), "heir": heir.to_string() });
+pub fn close(args: &Args) -> Result<()> {
+    let (api, account) = (args.node.api()?, args.account);
+    let agency: Address = text(&api.get("console")?["agency"]).parse()?;
+    let heir: Address = if args.heir == "agency" { agency } else { args.heir.parse()? };
+    let mut same_household = if args.same_household || args.other_household { Some(args.same_household) } else { None };
+    if args.dry_run {
+        print!("{}", summary(&api, account, heir, agency));
+        println!("Nothing was closed.");
+        return Ok(());
+    }
+    if !args.yes && std::io::stdin().is_terminal() && std::io::stderr().is_terminal() {
+        eprint!("{}", summary(&api, account, heir, agency));
+        if same_household.is_none() && heir != agency {
+            same_household = Some(agrees("Is the heir the same household?")?);
+        }
+        ensure!(agrees("Close it for good?")?, "nothing was closed");
+    }
+    let order = json!({ "account": account.to_string(), "heir": heir.to_string(), "same_household": same_household });
     let closing = super::patiently(|| api.send(api.request(Method::POST, "closings").json(&order)))?;
     ensure!(closing["heir"] == order["heir"], "an earlier order has closed that account to {}", text(&closing["heir"]));
     match text(&closing["state"]) {
@@ -45,6 +74,37 @@ pub fn close(Args { account, heir, node }: &Args) -> Result<()> {
         _ => bail!("the heir has just been closed itself, so name another"),
     }
     Ok(())
+}
+
+/// What a person should see before a closing.
+fn summary(api: &Api, account: Address, heir: Address, agency: Address) -> String {
+    let heir = if heir == agency { "the agency".to_owned() } else { describe(api, heir) };
+    let warning = "A closing cannot be undone. The heir gets that money, and all that the account is paid later.";
+    format!("To close: {}\nHeir:     {heir}\n{warning}\n", describe(api, account))
+}
+
+/// A closing must not wait for the books or for a peer, so this says what it can.
+fn describe(api: &Api, address: Address) -> String {
+    let report = match api.get(&format!("households/{address}")) {
+        Ok(report) => report,
+        Err(error) => return format!("{address}, which cannot be looked up: {error}"),
+    };
+    let whose = match &report["household"]["details"] {
+        Value::Null => "Not in the register".to_owned(),
+        details => {
+            let [name, id_number, place] = ["name", "id_number", "place"].map(|name| text(&details[name]));
+            format!("{name:?}, ID number {id_number:?}, place {place:?}, members {}", details["members"])
+        }
+    };
+    let uncollected = list(&report["grants"]).filter(|it| matches!(text(&it["state"]), "sent" | "uncollected"));
+    let uncollected: u64 = uncollected.filter_map(|grant| grant["cents"].as_u64()).sum();
+    let state = match text(&report["account"]) {
+        "unknown" => "This node does not know the account.".to_owned(),
+        "closed" => format!("It is closed already, to {}.", text(&report["heir"])),
+        "void-voucher" => format!("Its voucher is void. It holds {}.", amount(&report["balance"])),
+        _ => format!("It holds {}, and has {} in grants to collect.", amount(&report["balance"]), money(uncollected)),
+    };
+    format!("{address}\n          {whose}. {state}")
 }
 
 pub fn list_closings(api: &Api) -> Result<()> {

@@ -270,7 +270,7 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
     end(&status["waits_for"])
 }
 
-fn agrees(question: &str) -> Result<bool> {
+pub fn agrees(question: &str) -> Result<bool> {
     eprint!("{question} [y/N] ");
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;

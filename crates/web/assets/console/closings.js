@@ -30,19 +30,31 @@ export function closings(_parts, watch) {
  * Asks whether to close an account, and if so orders that.
  * @param {string} account
  * @param {string} heir
+ * @param {boolean} [sameHousehold]
  * @returns {Promise<?Element>}
  */
-export async function close(account, heir) {
+export async function close(account, heir, sameHousehold) {
   if (!confirm(t("close-confirm", { account, heir }))) return null;
-  const { state } = /** @type {Closing} */ (await call("closings", { body: { account, heir } }));
+  const { state } = /** @type {Closing} */ (await call("closings", { body: { account, heir, same_household: sameHousehold } }));
   return state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${state}`));
+}
+
+/**
+ * The fields that name an heir, and what closes an account to it.
+ * @returns {[Element[], (account: string) => Promise<?Element>]}
+ */
+export function heirFields() {
+  const heir = h("input.code", { name: "heir", dir: "ltr", placeholder: "kes1…", required: true });
+  const options = ["same", "other"].map((value) => h("option", { value }, t(`heir-${value}`)));
+  const whose = h("select", { required: true }, h("option", { value: "" }), options);
+  const fields = [field(t("close-heir"), heir, t("close-heir-means")), field(t("heir-whose"), whose, t("heir-whose-means"))];
+  return [fields, (account) => close(account, heir.value, whose.value === "same")];
 }
 
 /** @returns {Element} */
 function closeForm() {
-  const [account, heir] = ["account", "heir"].map((name) => h("input.code", { name, dir: "ltr", placeholder: "kes1…", required: true }));
-  const outcome = h("div.stack", { role: "alert" });
-  const onsubmit = attempt(outcome, () => close(account.value, heir.value));
-  const fields = [field(t("close-account"), account), field(t("close-heir"), heir, t("close-heir-means"))];
-  return h("form.stack", { onsubmit, oninput: () => show(outcome) }, h("p.soft", {}, t("close-means")), fields, h("button", {}, t("close")), outcome);
+  const account = h("input.code", { name: "account", dir: "ltr", placeholder: "kes1…", required: true });
+  const [[fields, closeToHeir], outcome] = [heirFields(), h("div.stack", { role: "alert" })];
+  const onsubmit = attempt(outcome, () => closeToHeir(account.value));
+  return h("form.stack", { onsubmit, oninput: () => show(outcome) }, h("p.soft", {}, t("close-means")), field(t("close-account"), account), fields, h("button", {}, t("close")), outcome);
 }

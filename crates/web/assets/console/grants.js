@@ -6,6 +6,7 @@ import { note } from "../common/icons.js";
 import { count, explain, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
 import { attempt, card, failure, field, table, tile } from "./parts.js";
+import { placeList } from "./places.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
@@ -31,7 +32,9 @@ function grantsForm(programme) {
   const fromFile = h("fieldset", {}, field(t("file"), file, t("file-means")));
   const fromRegister = h("fieldset.fields", { hidden: true }, field(t("each"), each), field(t("per-member"), perMember), field(t("only-place"), place));
   const outcome = h("div.stack", { role: "status" });
+  const places = h("div.stack.places");
   const oninput = () => {
+    show(places);
     fromRegister.hidden = source.value === "file";
     fromFile.hidden = fromFile.disabled = !fromRegister.hidden;
     show(outcome);
@@ -42,6 +45,7 @@ function grantsForm(programme) {
     if (source.value === "register") {
       const cents = [each, perMember].map((input) => toCents(input.value || "0"));
       if (cents.includes(null) || !cents.some(Boolean)) return note("bad", "warning", t("problem-bad-amount"));
+      show(places, await placeList(place.value));
       body = await (await request(`export/grants.csv?${new URLSearchParams({ each: cents[0], per_member: cents[1], place: place.value })}`)).arrayBuffer();
     } else {
       // A browser does not read a file that has changed since it was chosen.
@@ -52,7 +56,7 @@ function grantsForm(programme) {
     return note("care", "warning", t("file-changed"));
   });
   const fields = [field(t("programme"), programme, t("programme-means")), field(t("source"), source), fromFile, fromRegister];
-  return [h("form.stack", { onsubmit, oninput }, fields, h("button", {}, t("check"))), outcome];
+  return [h("form.stack", { onsubmit, oninput }, fields, h("button", {}, t("check"))), places, outcome];
 }
 
 /**

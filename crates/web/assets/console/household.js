@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
-import { close } from "./closings.js";
+import { heirFields } from "./closings.js";
 import { detailFields, detailList } from "./details.js";
 import { attempt, card, field, listed, nameOf, person, stage, table } from "./parts.js";
 
@@ -57,7 +57,7 @@ export function household([address = ""], watch) {
 function summary(address, { household, account, balance, heir, replaces }) {
   return [
     household ? detailList(household) : [person(address), note("care", "unknown", t("not-in-register"))],
-    h("p.code.soft", {}, address),
+    household?.shared_account ? h("div.row", {}, t("shares-account"), accountLink(household.shared_account)) : h("p.code.soft", {}, address),
     household && household.status !== "ok" && note("care", "warning", t(`status-${household.status}`)),
     account === "open" ? h("p", {}, t("account-balance", { amount: money(balance) })) : note("care", "warning", t(`account-${account}`)),
     heir && h("div.row", {}, t("column-heir"), accountLink(heir)),
@@ -105,7 +105,7 @@ function editForm(path, household, draw) {
 
 /** @param {string} address */
 function stopForm(address) {
-  const [heir, outcome] = [h("input.code", { dir: "ltr", placeholder: "kes1…", required: true }), h("div.stack", { role: "alert" })];
-  const onsubmit = attempt(outcome, () => close(address, heir.value));
-  return h("form.stack", { onsubmit }, h("p.soft", {}, t("stop-means")), field(t("close-heir"), heir, t("close-heir-means")), h("button", {}, t("close")), outcome);
+  const [[fields, closeToHeir], outcome] = [heirFields(), h("div.stack", { role: "alert" })];
+  const onsubmit = attempt(outcome, () => closeToHeir(address));
+  return h("form.stack", { onsubmit }, h("p.soft", {}, t("stop-means")), fields, h("button", {}, t("close")), outcome);
 }

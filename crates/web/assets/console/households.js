@@ -92,11 +92,12 @@ function doubt({ household, twin, replacement }, outcome, draw) {
     detailList(record),
     h("span.soft", {}, t("enrolled-at", { time: when(record.time) })),
   );
+  const isClosed = [household, twin].some((record) => record?.doubt === "shared-phone" || record?.status === "replaced");
   return h("section.stack.doubt", {},
-    note("care", "warning", [t(`doubt-${household.doubt}`), replacement && household.details.lost_phone ? ` ${t("doubt-says-lost")}` : ""]),
+    note("care", "warning", [t(`doubt-${household.doubt}`), replacement && !isClosed && household.details.lost_phone ? ` ${t("doubt-says-lost")}` : ""]),
     h("div.pair", {}, side(household), twin && side(twin)),
     h("div.row.choices", {},
-      replacement && choice("choice-replace", () => close(replacement.account, replacement.heir)),
+      replacement && choice(isClosed ? "choice-same" : "choice-replace", () => close(replacement.account, replacement.heir, true)),
       choice(twin ? "choice-different" : "choice-pay", decide(true)),
       choice("choice-exclude", decide(false)),
     ),

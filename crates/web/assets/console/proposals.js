@@ -123,7 +123,7 @@ function facts({ target, summary }) {
   const all = [...(account ? [["account", account]] : []), ...searchParams, ...Object.entries(fields), ...[people].flat().flatMap(Object.entries)];
   // A correction has only what it changes, so there a blank is an erasure.
   const isCorrection = subjectOf(target) === "households";
-  const given = all.filter(([key, value]) => (isCorrection && value !== null) || (!["shown", "contest"].includes(key) && ![null, "", false, "false"].includes(value) && value.length !== 0));
+  const given = all.filter(([key, value]) => ((isCorrection || key === "same_household") && value !== null) || (!["shown", "contest"].includes(key) && ![null, "", false, "false"].includes(value) && value.length !== 0));
   return given.map(([key, value]) => [factName(key), factValue(key, value)]);
 }
 
@@ -145,6 +145,7 @@ function factValue(key, value) {
   if (Array.isArray(value)) return h("div.table", {}, value.map((item) => h("div", {}, factValue(key, item))));
   if (AMOUNTS.includes(key) && typeof value === "number") return h("b", {}, money(value));
   if (key === "before" && typeof value === "number") return day(value);
+  if (key === "same_household") return t(value ? "heir-same" : "heir-other");
   if (value === "") return h("b", {}, t("erased"));
   if (value === true || value === "true") return t("yes");
   if (value === state.node.agency) return t("agency");

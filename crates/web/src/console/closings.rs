@@ -27,6 +27,9 @@ pub(super) struct ClosingRequest {
     account: String,
     /// The address that gets its money, now and later.
     heir: String,
+    /// Whether the two are one household, so that the register merges their records. A later call can change this answer.
+    /// Without it the register asks, unless both records name one person.
+    same_household: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,6 +62,7 @@ pub(super) struct Closings {
     (status = 403, description = "This is not the agency's node"),
     (status = 422, description = "Nothing was ordered: see `code`"),
     (status = 503, description = "This node has not caught up"),
+    (status = 507, description = "The disk is full, or the order stands but the books cannot record `same_household`"),
 ))]
 pub(super) async fn close(
     State(console): State<Arc<Console>>,
@@ -66,11 +70,16 @@ pub(super) async fn close(
 ) -> Result<Json<Closing>, Problem> {
     console.require_agency()?;
     let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
+    // Damaged books must not keep a stolen phone open. Sound ones must not take this closing for one from before an upgrade.
+    _ = console.record_closings().await;
     let ordered = console.handle.with(move |device| {
         has_ever_caught_up(device)?;
         device.order_closing(account, heir, terms(None)).map_err(problem)
     });
     ordered.await??;
+    if let Some(is_same) = request.same_household {
+        console.say_same_household(account, heir, is_same).await?;
+    }
     for _ in 0..LOOKS {
         let closing = console.handle.with(move |device| device.closing(&account)).await?;
         if !matches!(closing, Some((_, ClosingState::Sent | ClosingState::Correcting))) {

@@ -51,9 +51,10 @@ fn needs(method: &Method, path: &str) -> Needs {
             | "export/log.csv"
             | "proposals/{id}",
         ) => Needs::LoggedViewer,
-        ("GET" | "HEAD", "households" | "households/{address}" | "cash-outs" | "kiosks" | "rounds" | "staff") => {
-            Needs::Viewer
-        }
+        (
+            "GET" | "HEAD",
+            "households" | "households/{address}" | "places" | "cash-outs" | "kiosks" | "rounds" | "staff",
+        ) => Needs::Viewer,
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
         (_, "export/range") => Needs::Nothing,

@@ -8,7 +8,9 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use kestrel_agency::PaidGrant;
-use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Status, Tally};
+use kestrel_agency::books::{
+    Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Place, Status, Tally,
+};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,14 @@ pub(super) struct Scale {
     place: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WantedPlace {
+    /// As for a file of grants.
+    #[serde(default)]
+    place: String,
+}
+
 /// Search the register, and list its duplicates
 #[utoipa::path(get, path = "/v1/households", operation_id = "households", params(Search), responses(
     (status = 200, description = "As of now", body = Households),
@@ -150,6 +160,10 @@ pub(super) async fn one(
 
 async fn report(console: &Console, address: Address) -> Result<HouseholdReport, Problem> {
     let household = console.checked_households([address].into()).await?.remove(&address);
+    let address = match household.as_ref().and_then(|household| household.shared_account.as_ref()) {
+        Some(account) => account.parse()?,
+        None => address,
+    };
     let in_books = console.office.books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?)));
     let (mut left_out, catalogue) = in_books.await?;
     let report = console.handle.with(move |device| {
@@ -244,6 +258,20 @@ pub(super) async fn grants_file(
     Ok((CSV, console.office.books(move |books, _| books.grants_file(&GrantScale { each, per_member, place })).await?))
 }
 
+/// The places that such a file covers, and those that it leaves out although they have the same words
+#[utoipa::path(get, path = "/v1/places", operation_id = "places", params(WantedPlace), responses(
+    (status = 200, description = "As of now", body = Vec<Place>),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
+))]
+pub(super) async fn places(
+    State(console): State<Arc<Console>>,
+    Query(WantedPlace { place }): Query<WantedPlace>,
+) -> Result<Json<Vec<Place>>, Problem> {
+    console.require_current_register().await?;
+    Ok(Json(console.office.books(move |books, _| books.places(&place)).await?))
+}
+
 impl Console {
     /// An old disk lacks closings, and would take a replaced phone or a stolen kiosk for an open one.
     pub(super) async fn require_agency_with_closings(&self) -> Result<(), Problem> {
@@ -275,6 +303,16 @@ impl Console {
                 Some(self.office.books(move |books, _| books.set_closings(&closings).map(|()| closings)).await?);
         }
         Ok(())
+    }
+
+    pub(super) async fn say_same_household(
+        &self,
+        account: Address,
+        heir: Address,
+        is_same: bool,
+    ) -> Result<(), Problem> {
+        self.office.books(move |books, _| books.say_same_household(&account, &heir, is_same, super::now())).await?;
+        self.share_register().await
     }
 
     async fn record_registrars(&self) -> Result<(), Problem> {

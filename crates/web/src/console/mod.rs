@@ -94,6 +94,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(households::one, households::correct))
         .routes(routes!(households::decide))
         .routes(routes!(households::grants_file))
+        .routes(routes!(households::places))
         .routes(routes!(kiosks::list, kiosks::certify))
         .routes(routes!(kiosks::name))
         .routes(routes!(kiosks::renew))

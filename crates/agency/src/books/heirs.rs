@@ -1,0 +1,76 @@
+//! Whether a closed account and its heir are one household. An account can be closed to a neighbour's phone too.
+//!
+//! The officer who orders the closing says. With no answer they stay two records, and the register asks, unless both records name one person.
+
+use kestrel_lattice::Address;
+use kestrel_lattice::debts::MOST_HEIRS;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::index::{self, Entry};
+use super::likeness::Likeness;
+use super::statuses::{Kind, Statuses};
+use super::{Books, Result, Status};
+
+impl Books {
+    /// Records an officer's answer. It counts once the account is closed to that heir, and a later answer replaces it.
+    pub fn say_same_household(&self, account: &Address, heir: &Address, is_same: bool, time: u64) -> Result<()> {
+        let (db, account, heir) = (self.db.unchecked_transaction()?, account.to_string(), heir.to_string());
+        record(&db, (&account, &heir), is_same, time)?;
+        index::refresh(&db, &heir)?;
+        Ok(db.commit()?)
+    }
+
+    /// The account that a household uses now, if it has replaced the phone of this one.
+    pub(super) fn latest_phone(&self, statuses: &Statuses, address: &str) -> Result<String> {
+        let mut address = address.to_owned();
+        for _ in 0..MOST_HEIRS {
+            match heir_of(&self.db, &address)? {
+                Some(heir) if statuses.of(&address) == Status::Replaced => address = heir,
+                _ => break,
+            }
+        }
+        Ok(address)
+    }
+}
+
+pub(super) fn heir_of(db: &Connection, address: &str) -> Result<Option<String>> {
+    let mut query = db.prepare_cached("SELECT heir FROM closings WHERE address = ?")?;
+    Ok(query.query_row([address], |row| row.get(0)).optional()?.flatten())
+}
+
+pub(super) fn record(db: &Connection, (account, heir): (&str, &str), is_same: bool, time: u64) -> Result<()> {
+    db.execute("INSERT INTO heirs VALUES (NULL, ?, ?, ?, ?)", params![account, heir, time, is_same])?;
+    Ok(())
+}
+
+pub(super) fn answer(db: &Connection, account: &str, heir: &str) -> Result<Option<bool>> {
+    let query = "SELECT is_same_household FROM heirs WHERE address = ? AND heir = ? ORDER BY id DESC LIMIT 1";
+    Ok(db.prepare_cached(query)?.query_row([account, heir], |row| row.get(0)).optional()?)
+}
+
+/// Whether an heir continues a closed account's record. A stall that is closed to its owner's household does not become that.
+pub(super) fn are_merged(db: &Connection, old: &Entry, heir: &Entry) -> Result<bool> {
+    if Kind::of(old) != Kind::of(heir) {
+        return Ok(false);
+    }
+    if heir.is_inherited && index::is_copy_of(db, &heir.address, old)? {
+        return Ok(true);
+    }
+    are_one_household(db, old, heir)
+}
+
+pub(super) fn are_one_household(db: &Connection, old: &Entry, heir: &Entry) -> Result<bool> {
+    if let Some(is_same) = answer(db, &old.address, &heir.address)? {
+        return Ok(is_same);
+    }
+    let [has_name, has_id_number, _] = Likeness::of(&heir.details).closeness(&Likeness::of(&old.details));
+    let is_one_person = has_id_number && (has_name || heir.details.lost_phone);
+    Ok(is_one_person && !are_told_apart(db, old, heir)?)
+}
+
+fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
+    let mut query = db.prepare_cached(
+        "SELECT 1 WHERE (SELECT is_paid FROM decisions WHERE address = ? AND instr(twins, ?) ORDER BY id DESC LIMIT 1)",
+    )?;
+    Ok(query.exists([&one.address, &other.address])? || query.exists([&other.address, &one.address])?)
+}
