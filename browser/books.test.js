@@ -1,8 +1,10 @@
 // What the console shows of the books is what it pays.
 
 import assert from "node:assert/strict";
+import { rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { describe, test } from "node:test";
-import { Office, agree, click } from "./office.js";
+import { Office, agree, click, saved } from "./office.js";
 import { sees, until } from "./rig.js";
 
 /** Two households with one ID number, at the agency's own desk, and money to pay them. */
@@ -76,6 +78,68 @@ describe("the books", { concurrency: 3 }, () => {
     const [{ household }] = (await agency.call("households")).doubtful;
     await desk.evaluate((address) => (location.hash = `#/household/${address}`), household.address);
     await sees(desk, ".who .twin", "first");
+  });
+
+  test("Reports counts a programme's sum once, however many files it has", async (t) => {
+    const office = await withTwins(t);
+    const { desk, agency, rig } = office;
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await sees(desk, ".grants .note.good", "All are paid");
+    const [{ twin }] = (await agency.call("households")).doubtful;
+    writeFileSync(join(rig.dir, "again.csv"), `address,amount\n${twin.address},20\n`);
+    rig.run("grants again.csv --programme may --pay --data net/agency");
+    await click(desk, "Reports");
+    await sees(desk, ".rounds tr", "Counted above");
+    assert.equal(await desk.locator('.rounds td[data-title="Paid by its programme"]', { hasText: "20.00" }).count(), 1);
+  });
+
+  test("an officer says whether an heir is the same household, and its page then has the earlier grants", async (t) => {
+    const office = await withTwins(t);
+    const { desk, agency } = office;
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await sees(desk, ".grants .note.good", "All are paid");
+    const [{ household, twin }] = (await agency.call("households")).doubtful;
+    await click(desk, "Close accounts");
+    await desk.getByLabel("The address to close").fill(twin.address);
+    await desk.getByLabel("The heir’s address").fill(household.address);
+    await desk.getByLabel("Whose is that address?").selectOption({ label: "Somebody else" });
+    agree(desk);
+    await click(desk, "Close it");
+    await sees(desk, ".close .note.good", "Closed");
+    await click(desk, "Households");
+    await sees(desk, ".doubt", "Are they one household, or two?");
+    agree(desk);
+    await click(desk.locator(".doubt", { hasText: "Are they one household" }), "One household: merge the records");
+    await until(async () => (await agency.call("households")).tally.doubtful === 0);
+    await desk.evaluate((address) => (location.hash = `#/household/${address}`), household.address);
+    await sees(desk, ".paid", /Paid to its earlier phones[^]*May[^]*20\.00/);
+  });
+
+  test("a round for one place lists the places that it covers, and a similar one that it leaves out", async (t) => {
+    const office = await withTwins(t);
+    const { desk, agency, rig } = office;
+    for (const [name, place] of [["third", "Zone A, Block B"], ["fourth", "Zone B, Block A"]]) {
+      rig.run(`key new --key ${name}.key`);
+      await agency.call("enrolments", { key: rig.run(`key public --key ${name}.key`), household: { name, place, members: 1 } });
+    }
+    await office.checkRound("May", "20", "0");
+    await desk.locator(".grants fieldset.fields input").last().fill("zone a block b");
+    await desk.locator(".grants form button").click();
+    await sees(desk, ".places tr", /Zone A, Block B.*In this round/);
+    await sees(desk, ".places tr", /Zone B, Block A.*Left out/);
+    await sees(desk, ".grants button", /^Pay .?20\.00/);
+  });
+
+  test("totals name their checkpoint, and say when nobody has confirmed them", async (t) => {
+    const { desk } = await withTwins(t);
+    await click(desk, "Cash out");
+    await sees(desk, ".sums", /Checkpoint .?\d/);
+    // The state is staged. regressions/reports.py has a real old disk.
+    await desk.route("**/v1/console", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), confirmed: false } }));
+    await sees(desk, "#notices", /as of checkpoint .?\d/);
+    await desk.unrouteAll({ behavior: "ignoreErrors" });
   });
 
   test("reversed dates are refused", async (t) => {
@@ -152,7 +216,7 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(desk, ".certificate svg.qr");
   });
 
-  test("a batch's approver sees its bank accounts", async (t) => {
+  test("a batch's approver sees its bank accounts, and a copy from lost books needs them approved again", async (t) => {
     const office = await withTwins(t);
     const { desk } = office;
     const kiosk = await office.kiosk("Market", 5);
@@ -174,5 +238,18 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(other, ".proposal tr", /Stall.*0712000111.*10\.00/s);
     await click(other, /^Approve$/);
     await sees(desk, ".batches tr", "10.00");
+
+    // The books are lost, and the stall now gives another account.
+    await saved(desk, "File for the bank");
+    rmSync(join(office.rig.dir, "net/agency/office.sqlite"));
+    await office.agency.call("enrolments", { key: office.rig.run("key public --key stall/key"), household: { name: "Stall", members: 1, bank: "0799000999" } });
+    await desk.reload();
+    agree(desk);
+    await click(desk, "A copy");
+    await sees(desk, ".batches tr", /Stall.*0799000999.*10\.00/s);
+    await click(desk, "Approve these accounts for a copy");
+    await sees(desk, ".batches .note.good", "You can now take a copy");
+    agree(desk);
+    assert.match(String((await saved(desk, "A copy")).buffer), /,0799000999,10\.00,/);
   });
 });

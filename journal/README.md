@@ -411,6 +411,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [One bad bit in the books' backup stopped every later backup](rotten-backup-of-the-books.md) |
 | | [The totals counted a short retirement in full](short-retirement-in-the-totals.md) |
 | | [The officer says whether a closing joins two households](same-household.md) |
+| | [Reports said more than the chain or a person had](reports-that-agree.md) |
 | | [A tap went to whatever had moved under the finger](tap-on-a-moving-page.md) |
 | | [The till's page was blank for a sale with a repaid part](till-with-a-repaid-part.md) |
 | | [One run paid two closed accounts of one heir](two-closed-accounts-of-one-heir.md) |

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Each household is paid once, as the agency has decided: after exclusions, corrections and damage at a kiosk."""
 
+import contextlib
 import sqlite3
 from pathlib import Path
 
@@ -140,6 +141,13 @@ def one_rotten_record_spoils_every_later_list(binary: Path, trigger: bool) -> tu
         return count == 3 and is_told, f"the agency answers {read}, and has {count} of 3 households"
 
 
+def set_currency(office: Programme, code: str) -> None:
+    """Once there is money the console refuses to change it, but a restored backup can have another."""
+    done(office, "GET books")
+    with contextlib.closing(sqlite3.connect(office.dir / "agency/office.sqlite", timeout=60)) as db, db:
+        db.execute("INSERT OR REPLACE INTO settings VALUES ('currency', ?)", [code])
+
+
 @case
 def report_calls_a_paid_row_unpaid(binary: Path, trigger: bool) -> tuple[bool, str]:
     """One row of a file names its currency. With the trigger the books' currency was mistyped at the first run."""
@@ -148,7 +156,7 @@ def report_calls_a_paid_row_unpaid(binary: Path, trigger: bool) -> tuple[bool, s
         read_list(office, "amal", "bilal")
         file = f"address,amount\n{amal},50\n{bilal},50 KES\n"
         for code in ("UGX" if trigger else "KES", "KES"):
-            done(office, "PUT books", {"currency": code})
+            set_currency(office, code)
             office.grants(file, "May food", "--pay", "--skip-faults").check_returncode()
         rows = [(it["amount"], it["state"] != "not-paid") for it in done(office, "GET rounds/1/report.csv").rows()]
         cents = done(office, "GET rounds").json()[0]["cents"]

@@ -28,6 +28,8 @@ pub(crate) struct Entry {
 /// A programme or a mint, for a list.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Summary {
+    /// It on the chain.
+    pub series: Series,
     /// None if only the chain knows of it.
     pub name: Option<String>,
     /// What it has paid.
@@ -83,18 +85,20 @@ impl Catalogue {
 
     /// All of one kind that the catalogue or the chain has: those that have paid nothing, and then the latest first.
     pub fn list(&self, kind: Kind, mut chain: BTreeMap<Series, SeriesTotal>) -> Vec<Summary> {
-        let summary = |entry: Option<&Entry>, total: SeriesTotal| Summary {
+        let summary = |entry: Option<&Entry>, series, total: SeriesTotal| Summary {
+            series,
             name: entry.map(|entry| entry.name.clone()),
             total,
             time: total.last_minute.map(|minute| u64::from(minute) * 60).or(entry.map(|entry| entry.created)),
         };
         let mut list = Vec::new();
         for entry in self.entries.iter().filter(|entry| entry.kind == kind) {
-            list.push(summary(Some(entry), chain.remove(&entry.name().series()).unwrap_or_default()));
+            let series = entry.name().series();
+            list.push(summary(Some(entry), series, chain.remove(&series).unwrap_or_default()));
         }
         chain.retain(|series, _| kind.includes(series));
-        list.extend(chain.into_values().map(|total| summary(None, total)));
-        list.sort_by_key(|summary| (summary.total.payments == 0, summary.total.last_seq));
+        list.extend(chain.into_iter().map(|(series, total)| summary(None, series, total)));
+        list.sort_by_key(|summary| (summary.total.last_seq == 0, summary.total.last_seq));
         list.reverse();
         list
     }

@@ -1,11 +1,15 @@
 //! What has become of a grant, and a round as a file with each row's payment, date and state.
 
+use std::collections::BTreeMap;
+
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::books::{Books, Error, RoundRow};
 use crate::grants::{Fault, Kind};
 use crate::spreadsheet::{self, Spreadsheet};
+
+const TAKEN_BACK: &str = "taken-back";
 
 /// A grant on the agency's winning chain.
 #[derive(Debug, Clone, Copy)]
@@ -17,7 +21,7 @@ pub struct PaidGrant {
     /// The agency's clock, in seconds since 1970.
     pub time: u64,
     /// `sent` until it is final, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
-    /// ledger has passed it to a closed account's heir, and `unfunded` or `rejected` if it has failed.
+    /// ledger has passed it to a closed account's heir, `taken-back` if that heir is the agency, and `unfunded` or `rejected` if it has failed.
     pub state: &'static str,
 }
 
@@ -25,8 +29,11 @@ impl PaidGrant {
     /// How this payment stands.
     pub fn of(lattice: &Lattice<impl BlockStore>, payment: &AgencyPayment) -> Self {
         let status = lattice.status(payment.at);
+        let is_agency = |account| lattice.address(account) == lattice.network().agency_address();
+        let is_closed_to_agency = lattice.heir(payment.to).is_some_and(is_agency);
         let state = match (Fault::of_verdict(status.verdict), lattice.claim(payment.at)) {
             (Some(fault), _) => fault.code(),
+            (None, Some(claim)) if lattice.is_past_close(claim) && is_closed_to_agency => TAKEN_BACK,
             (None, Some(claim)) if lattice.is_past_close(claim) => "forwarded",
             (None, Some(_)) => "collected",
             (None, None) if status.is_final => "uncollected",
@@ -34,6 +41,11 @@ impl PaidGrant {
         };
         let time = u64::from(payment.minute.unwrap_or(0)) * 60;
         Self { id: lattice.id(payment.at), amount: payment.amount, time, state }
+    }
+
+    /// The cents that have come back to the agency: all of it, or none.
+    pub fn taken_back(&self) -> u64 {
+        if self.state == TAKEN_BACK { self.amount.cents() } else { 0 }
     }
 
     /// All that programmes have paid one account, the latest first. An earlier version's payments have no series.
@@ -45,6 +57,35 @@ impl PaidGrant {
         }
         grants.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
         grants
+    }
+}
+
+/// One programme's grants that nobody collected, and that went back to the agency.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TakenBack {
+    /// How many.
+    pub payments: usize,
+    /// Their sum.
+    pub cents: u64,
+}
+
+impl TakenBack {
+    /// For each programme that has any.
+    pub fn by_programme(record: &AgencyRecord<impl BlockStore>) -> BTreeMap<Series, Self> {
+        let (lattice, mut taken_back) = (record.lattice, BTreeMap::<Series, Self>::new());
+        let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return taken_back };
+        let programmes = Vec::from_iter(record.totals().into_keys().filter(|series| Kind::Programme.includes(series)));
+        for account in lattice.closed_to(agency).map(|account| lattice.address(account)) {
+            for series in &programmes {
+                let payments = record.payments(series, &account).into_values();
+                for grant in payments.map(|it| PaidGrant::of(lattice, &it)).filter(|it| it.state == TAKEN_BACK) {
+                    let total = taken_back.entry(*series).or_default();
+                    total.payments += 1;
+                    total.cents = total.cents.saturating_add(grant.amount.cents());
+                }
+            }
+        }
+        taken_back
     }
 }
 

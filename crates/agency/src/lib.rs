@@ -47,7 +47,7 @@ pub use caps::{CapSearch, Caps};
 pub use decisions::Decision;
 pub use evidence::Evidence;
 pub use forfeits::{Forfeit, forfeits_csv};
-pub use grant_states::{PaidGrant, RowState, round_report};
+pub use grant_states::{PaidGrant, RowState, TakenBack, round_report};
 pub use kestrel_wallet::cash_out;
 pub use losses::{Debtor, DoubleSpend, Loss, LossSearch, Losses, losses_csv};
 pub use money::{Money, sure_reserve};

@@ -73,6 +73,7 @@ impl Statement {
             ("currency", "#currency+code"),
             ("state", "#status"),
             ("payment", "#meta+payment"),
+            ("taken_back", "#value+returned"),
         ];
         Spreadsheet::new(&columns).finish()
     }
@@ -88,8 +89,9 @@ impl Statement {
             let details = books.details(payee)?;
             let people = details.as_ref().map(|details| details.members.to_string()).unwrap_or_default();
             let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));
-            let (payee, amount, id) =
-                (payee.to_string(), spreadsheet::amount(grant.amount.cents()), grant.id.to_string());
+            let (payee, id) = (payee.to_string(), grant.id.to_string());
+            // A donor adds up the amounts, so they leave out what has come back.
+            let amount = spreadsheet::amount(grant.amount.cents() - grant.taken_back());
             sheet.row([
                 date.as_str(),
                 programme,
@@ -101,6 +103,7 @@ impl Statement {
                 &currency,
                 grant.state,
                 &id,
+                &spreadsheet::amount(grant.taken_back()),
             ]);
         }
         Ok(sheet.finish())

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 pub struct Range {
     dir: TempDir,
-    summary: RangeSummary,
+    pub summary: RangeSummary,
 }
 
 fn export(town: &Town, after: Option<&Range>, last: Option<u64>) -> Result<Range, Finding> {

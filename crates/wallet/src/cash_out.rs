@@ -307,9 +307,16 @@ impl CashBook {
         None
     }
 
-    /// The cents that have been retired for stalls beyond what their final payments have handed in.
-    pub fn voided(&self) -> u64 {
-        sum(self.balances(&Withheld::new()).values().map(overpaid))
+    /// The cents that retirements have moved for stalls beyond what their final payments have handed in.
+    pub fn voided(&self, lattice: &Lattice<impl BlockStore>) -> u64 {
+        let mut balances = self.balances(&Withheld::new());
+        for batch in self.batches.iter().filter(|batch| batch.moved(lattice) < batch.cents) {
+            let sends = lattice.winners(lattice.fields(batch.last).account);
+            for (((stall, _), amount), at) in batch.retired.iter().zip(sends.iter_from(batch.number)) {
+                *balances.entry(*stall).or_default() += i128::from(amount.cents() - lattice.moved(at));
+            }
+        }
+        sum(balances.values().map(overpaid))
     }
 
     fn handed_in(&self, key: &Key) -> u64 {

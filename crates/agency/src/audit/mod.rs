@@ -249,7 +249,7 @@ impl Audit {
             unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
             money: Money::audited(lattice, &self.cash),
             unanchored: crate::money::unanchored_mints(lattice),
-            voided: self.cash.voided(),
+            voided: self.cash.voided(lattice),
         }
     }
 }

@@ -9,6 +9,11 @@ use super::{Books, Error, Household, Result, Status, spelling};
 use crate::cash_out::{BankFiles, Batch, DoubtfulSum, Payout, Withheld};
 use crate::spreadsheet::{self, Spreadsheet};
 
+const NO_RECORD: Error = Error::Refused(
+    "no-record",
+    "the books lack the bank accounts of that batch: restore a backup that has them, or approve those of the register for a copy",
+);
+
 impl Household {
     /// Whether the bank may pay it. A closed account's earlier redemptions are still its own.
     pub fn can_cash_out(&self) -> bool {
@@ -69,10 +74,27 @@ impl Books {
         Ok(db.commit()?)
     }
 
+    /// Records the accounts that have been approved anew for copies of a batch that the books lack. It changes no recorded row.
+    pub fn record_lost_batch(&mut self, tag: u32, stalls: &[Household]) -> Result<()> {
+        ["bank_accounts", "corrections", "settings"].into_iter().try_for_each(|table| self.check_integrity(table))?;
+        // With their currency the rows are fixed, so the copy is not taken for a first file.
+        let (currency, db) = (self.currency()?, self.db.transaction()?);
+        for Household { address, details, .. } in stalls {
+            let mut insert = db.prepare_cached("INSERT OR IGNORE INTO transfers VALUES (?, ?, ?, ?, ?)")?;
+            insert.execute(params![tag, address, details.name, details.bank, currency])?;
+        }
+        Ok(db.commit()?)
+    }
+
+    /// Whether the books have the bank accounts of the batch with this tag.
+    pub fn has_batch(&self, tag: u32) -> Result<bool> {
+        Ok(self.db.prepare("SELECT 1 FROM transfers WHERE tag = ?")?.exists([tag])?)
+    }
+
     /// The file for the bank. A row's reference depends on the chain alone, so a bank that gets it twice can tell.
     ///
     /// It has the accounts that were approved, unless the agency has corrected one before the first file. Every copy is the same.
-    /// `households` count only if the books were restored from before the batch.
+    /// Books that lack the batch give no file until [`Self::record_lost_batch`].
     pub fn bank_file(
         &self,
         batch: &Batch,
@@ -156,8 +178,7 @@ impl Books {
                 let name = now.map_or(name, |household| household.details.name.clone());
                 (name, self.corrected_bank_account(&address)?.unwrap_or(approved))
             }
-            (None, Some(now)) if now.can_cash_out() => (now.details.name.clone(), now.details.bank.clone()),
-            (None, _) => return Err(Error::NoBank(*stall)),
+            (None, _) => return Err(NO_RECORD),
         };
         if bank.is_empty() {
             return Err(Error::NoBank(*stall));

@@ -9,7 +9,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 use super::index::{self, Entry};
 use super::likeness::Likeness;
 use super::statuses::{Kind, Statuses};
-use super::{Books, Result, Status};
+use super::{Books, Error, Result, Status};
 
 impl Books {
     /// Records an officer's answer. It counts once the account is closed to that heir, and a later answer replaces it.
@@ -18,6 +18,24 @@ impl Books {
         record(&db, (&account, &heir), is_same, time)?;
         index::refresh(&db, &heir)?;
         Ok(db.commit()?)
+    }
+
+    /// The accounts that are closed to this one, and to those, except other households'.
+    pub fn earlier_phones(&self, account: &Address) -> Result<Vec<Address>> {
+        let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
+        let (mut phones, mut next) = (vec![account.to_string()], 0);
+        while let Some(heir) = phones.get(next) {
+            let closed =
+                self.list("SELECT address FROM closings WHERE heir = ?", [heir], |row| row.get::<_, String>(0))?;
+            for old in closed {
+                let is_own = statuses.of(&old) == Status::Replaced || index::entry(&self.db, &old)?.is_none();
+                if is_own && !phones.contains(&old) {
+                    phones.push(old);
+                }
+            }
+            next += 1;
+        }
+        phones[1..].iter().map(|phone| phone.parse().map_err(|_| Error::Damaged)).collect()
     }
 
     /// The account that a household uses now, if it has replaced the phone of this one.

@@ -112,7 +112,7 @@ pub enum Error {
     /// So did a file.
     #[error("the books cannot be used: {0}")]
     Io(#[from] io::Error),
-    /// The books lack the batch, and the register cannot say where to pay this stall.
+    /// The register cannot say where to pay this stall.
     #[error("{0} is in that batch, and has no bank account in the register or is not in order: mend that first")]
     NoBank(kestrel_lattice::Address),
     /// The request cannot be met. It has a code for programs, and words for a person.

@@ -13,7 +13,7 @@ use crate::catalogue::{Catalogue, Entry};
 use crate::grants::{Fault, Grant, Kind, Name, Outcome};
 
 const MOST_LISTED: usize = 100;
-const COLUMNS: &str = "id, programme, time, row_count, cents, confirmed";
+const COLUMNS: &str = "id, programme, time, row_count, cents, confirmed, hex(series)";
 
 /// One file that a programme has been asked to pay.
 #[derive(Debug, Clone, Serialize, ToSchema)]
@@ -23,6 +23,8 @@ pub struct RoundSummary {
     pub id: u64,
     /// Its programme's name.
     pub programme: String,
+    /// It is the same for all of one programme's files, however its name was typed.
+    pub series: String,
     /// When it was first paid, in seconds since 1970.
     pub time: u64,
     /// How many rows it has.
@@ -31,7 +33,7 @@ pub struct RoundSummary {
     pub cents: u64,
     /// The held-back lines that a person has confirmed.
     pub confirmed: String,
-    /// The cents that its programme has paid, for this file and any other. Missing while the node may lack some payments.
+    /// The cents that its programme has paid and not taken back, for this file and any other. Missing while the node may lack some payments.
     pub programme_paid: Option<u64>,
 }
 
@@ -218,6 +220,6 @@ impl Books {
 }
 
 fn summary(row: &Row) -> rusqlite::Result<RoundSummary> {
-    let (id, programme, time, rows, cents, confirmed) = row.try_into()?;
-    Ok(RoundSummary { id, programme, time, rows, cents, confirmed, programme_paid: None })
+    let (id, programme, time, rows, cents, confirmed, series) = row.try_into()?;
+    Ok(RoundSummary { id, programme, series, time, rows, cents, confirmed, programme_paid: None })
 }

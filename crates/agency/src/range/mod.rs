@@ -46,7 +46,7 @@ pub struct RangeSummary {
     pub closing: Hash,
     /// Where the money is then.
     pub money: Money,
-    /// The cents that have been retired by then beyond what was handed in. Only a new ledger key can excuse any.
+    /// The cents that retirements have moved by then beyond what was handed in. Only a new ledger key can excuse any.
     pub voided: u64,
 }
 
@@ -87,10 +87,13 @@ pub fn audit(dir: &Path, after: Option<Hash>, network: &Network, progress: Progr
     }
     let mut tables = TableCheck::open(dir, network, false)?;
     let (summary, closing) = replay(&opening, network, files::open_evidence(dir, progress)?, &mut tables)?;
-    if closing != read(dir, CLOSING)? {
+    let file = read(dir, CLOSING)?;
+    // Ranges that version 0.2 exported lack `unmoved`. That can only add to a later range's warning.
+    let as_before = |state| SettledState { unmoved: BTreeMap::new(), ..state }.encode();
+    if closing != file && SettledState::decode(&closing).map(as_before).as_ref() != Some(&file) {
         return Err(Finding::State(CLOSING).into());
     }
-    Ok(summary)
+    Ok(RangeSummary { closing: hash(&file), ..summary })
 }
 
 /// Takes a state through a range's evidence, and gives each checkpoint's postings to `tables`. Returns the closing state too.
@@ -142,7 +145,7 @@ fn replay(
             postings,
             closing: hash(&closing),
             money: state.money(&network),
-            voided: crate::sum(state.voided.values().copied()),
+            voided: state.moved_beyond_hand_ins(),
         },
         closing,
     ))

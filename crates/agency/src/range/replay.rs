@@ -81,6 +81,10 @@ impl Replay<'_> {
                     Some(ordinal) => {
                         self.retirements.push((id, (*to, ordinal), amount.cents()));
                         self.state.redeemed += moved;
+                        if moved < amount.cents() {
+                            let unmoved = self.state.unmoved.entry(*to).or_default();
+                            *unmoved = unmoved.saturating_add(amount.cents() - moved);
+                        }
                     }
                     None => self.deliver(id, *to, moved)?,
                 }

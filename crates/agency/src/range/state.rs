@@ -33,6 +33,9 @@ pub(super) struct SettledState {
     /// By retirement address, the cents retired beyond what was handed in. The file ends with these only if there are any.
     #[serde(skip)]
     pub voided: BTreeMap<Address, u64>,
+    /// The same for the cents that short retirements have failed to move.
+    #[serde(skip)]
+    pub unmoved: BTreeMap<Address, u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,8 +51,11 @@ impl SettledState {
     /// Its file, which ends with a checksum.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("plain data always serialises");
-        if !self.voided.is_empty() {
+        if !self.voided.is_empty() || !self.unmoved.is_empty() {
             bytes = postcard::to_extend(&self.voided, bytes).expect("plain data always serialises");
+        }
+        if !self.unmoved.is_empty() {
+            bytes = postcard::to_extend(&self.unmoved, bytes).expect("plain data always serialises");
         }
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
@@ -60,11 +66,20 @@ impl SettledState {
         if blake3::hash(bytes) != *checksum {
             return None;
         }
-        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes.strip_prefix(MAGIC)?).ok()?;
+        let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes.strip_prefix(MAGIC)?).ok()?;
         if !rest.is_empty() {
-            state.voided = postcard::from_bytes(rest).ok()?;
+            (state.voided, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            state.unmoved = postcard::from_bytes(rest).ok()?;
         }
         Some(state)
+    }
+
+    /// The cents that retirements have moved beyond what was handed in.
+    pub fn moved_beyond_hand_ins(&self) -> u64 {
+        let unmoved = |stall| self.unmoved.get(stall).copied().unwrap_or(0);
+        crate::sum(self.voided.iter().map(|(stall, cents)| cents.saturating_sub(unmoved(stall))))
     }
 
     /// How many of each account's blocks are anchored.

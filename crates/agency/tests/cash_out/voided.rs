@@ -1,6 +1,6 @@
 //! Cashing out after a new ledger key has voided payments that were retired.
 
-use kestrel_agency::books::{Books, Details, FILE};
+use kestrel_agency::books::{Books, Details, Error, FILE};
 use kestrel_agency::cash_out::DoubtfulSum;
 use kestrel_lattice::{Checkpoint, Handover, SecretKey, Successor};
 use rand::{Rng, SeedableRng};
@@ -12,7 +12,10 @@ const STALL: usize = 1;
 
 /// The stall hands in 30 cents, which batch 1 retires. Under a new key, its payment of `cents` to `payee` has that place.
 fn town_with_rival(payee: usize, cents: u64) -> Town {
-    let mut town = Town::new(&[1000, 100]);
+    add_rival(Town::new(&[1000, 100]), payee, cents)
+}
+
+fn add_rival(mut town: Town, payee: usize, cents: u64) -> Town {
     let (network, fork) = (town.fixture.network.clone(), town.heads[STALL]);
     let send = town.pay(STALL, 0, 30);
     retire(&mut town, &Redemption { send, amount: 30.try_into().unwrap(), ordinal: send.seq, received: 0 }, 1);
@@ -99,6 +102,23 @@ fn a_new_ledger_key_excuses_no_retirement_beyond_what_the_agency_has_claimed() {
     }
 }
 
+#[test]
+fn the_audits_warn_only_of_what_a_short_retirement_has_moved() {
+    for left in [0, 10, 30] {
+        let mut town = Town::new(&[1000, 100]);
+        let reserve = town.lattice.balance(town.account(0));
+        town.pay(0, 2, reserve - left);
+        let mut town = add_rival(town, 2, 10);
+        assert_eq!(CashBook::whole(&town.lattice).voided(&town.lattice), left);
+        let last = town.lattice.last_checkpoint().0;
+        town.pay(2, STALL, 1);
+        anchor(&mut town);
+        for range in crate::ranges::assert_agreement(&town, [last, last + 1]) {
+            assert_eq!(range.summary.voided, left);
+        }
+    }
+}
+
 /// A voided send may be on no disk, so an invented one looks the same. See journal/voided-cash-outs.md.
 #[test]
 #[should_panic(expected = "the audit only warns")]
@@ -109,7 +129,7 @@ fn nor_does_it_excuse_the_retirement_of_an_invented_claim() {
     retire(&mut town, &Redemption { send, amount: 5.try_into().unwrap(), ordinal: 9, received: 0 }, 2);
     anchor(&mut town);
     let book = CashBook::whole(&town.lattice);
-    assert_eq!(book.voided(), 5);
+    assert_eq!(book.voided(&town.lattice), 5);
     assert!(book.first_unfounded(&town.lattice).is_some(), "the audit only warns");
 }
 
@@ -120,15 +140,23 @@ fn books_with_bank_account(folder: &tempfile::TempDir, town: &Town, bank: &str) 
     books
 }
 
-/// The file of batch 1. Books that were lost since it was signed have no record of it.
+/// The file of batch 1. Books that were lost since it was signed have no record of it, and need its accounts approved anew.
 fn first_file(books: &mut Books, town: &Town, is_recorded: bool) -> Vec<u8> {
+    let stall = town.heads[STALL].account;
+    let stalls = Vec::from_iter(books.stalls(&[(stall, None)].into(), town.heads[0].account).unwrap().into_values());
+    if is_recorded {
+        books.record_batch(1, &stalls).unwrap();
+    } else {
+        books.record_lost_batch(1, &stalls).unwrap();
+    }
+    bank_file(books, town).unwrap()
+}
+
+fn bank_file(books: &Books, town: &Town) -> Result<Vec<u8>, Error> {
     let (book, stall) = (CashBook::whole(&town.lattice), town.heads[STALL].account);
     let households = books.stalls(&[(stall, None)].into(), town.heads[0].account).unwrap();
-    if is_recorded {
-        books.record_batch(1, &[households[&stall].clone()]).unwrap();
-    }
     let payouts = book.payouts(&town.lattice, &book.batches()[0], &books.withheld().unwrap()).unwrap();
-    books.bank_file(&book.batches()[0], &payouts, &households).unwrap()
+    books.bank_file(&book.batches()[0], &payouts, &households)
 }
 
 /// The chain is the same whether or not the file went before the new key, so a person says. See journal/voided-cash-outs.md.
@@ -181,13 +209,15 @@ fn a_voided_sum_is_held_as_far_as_it_is_made_good_until_it_is_known_to_be_paid()
 
 /// Nor did an earlier version record the accounts of a batch.
 #[test]
-#[should_panic(expected = "the copy has another account")]
-fn a_copy_has_its_originals_accounts_though_the_books_lack_the_batch() {
+fn books_that_lack_a_batch_give_no_copy_until_its_accounts_are_approved() {
     let (town, folders) = (town_with_rival(0, 30), [(); 2].map(|()| tempfile::tempdir().unwrap()));
     let original = first_file(&mut books_with_bank_account(&folders[0], &town, "1"), &town, true);
-    let [kept, lost] = folders.map(|it| first_file(&mut books_with_bank_account(&it, &town, "2"), &town, false));
-    assert_eq!(kept, original);
-    assert_eq!(lost, original, "the copy has another account");
+    let [mut kept, mut lost] = folders.each_ref().map(|it| books_with_bank_account(it, &town, "2"));
+    assert_eq!(first_file(&mut kept, &town, false), original);
+    assert_eq!(crate::books::refusal(bank_file(&lost, &town)), "no-record");
+    let approved = first_file(&mut lost, &town, false);
+    assert!(String::from_utf8_lossy(&approved).contains(",2,0.30,"));
+    assert_eq!(bank_file(&books_with_bank_account(&folders[1], &town, "3"), &town).unwrap(), approved);
 }
 
 #[test]

@@ -8,7 +8,7 @@ import { endingCard } from "./ending.js";
 import { attempt, card, field, save, table, today } from "./parts.js";
 import { periodsCard } from "./periods.js";
 
-/** @typedef {{id: number, programme: string, time: number, rows: number, cents: number, programme_paid: ?number}} Round */
+/** @typedef {{id: number, programme: string, series: string, time: number, rows: number, cents: number, programme_paid: ?number}} Round */
 
 const DAY_S = 86_400;
 
@@ -23,13 +23,16 @@ export function books(_parts, watch) {
 /** @param {(draw: () => unknown) => void} watch */
 function roundsCard(watch) {
   const [list, outcome] = [h("div.stack"), h("div.stack", { role: "status" })];
-  /** @param {Round} round */
-  const row = ({ id, programme, time, rows, cents, programme_paid: paid }) => {
+  /** @type {(round: Round, at: number) => unknown[]} A programme's sum stands only beside its latest file. */
+  const row = ({ id, programme, time, rows, cents, programme_paid: paid }, at) => {
     const onclick = attempt(outcome, () => save(`round-${id}-${today()}.csv`, `rounds/${id}/report.csv`, {}, outcome));
-    return [h("bdi", {}, programme), when(time), count(rows), money(cents), paid === null ? "–" : money(paid), h("button.small", { onclick }, icon("in"), t("round-report"))];
+    const sum = paid === null ? "–" : money(paid);
+    return [h("bdi", {}, programme), when(time), count(rows), money(cents), at === 0 ? sum : h("span.soft", {}, t("counted-above")), h("button.small", { onclick }, icon("in"), t("round-report"))];
   };
   watch(async () => {
-    const rows = (await call("rounds")).map(row);
+    const rounds = /** @type {Round[]} */ (await call("rounds"));
+    const programmes = [...new Set(rounds.map(({ series }) => series))];
+    const rows = programmes.flatMap((series) => rounds.filter((round) => round.series === series).map(row));
     show(list, rows.length ? table(["programme", "date", "rows#", "asked#", "programme-paid#", "actions"], rows) : h("p.soft", {}, t("no-rounds")));
   });
   return card("rounds", t("rounds"), h("p.soft", {}, t("rounds-mean")), list, outcome);

@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
-import { attempt, card, listed, person, save, stage, state, table, tile } from "./parts.js";
+import { attempt, card, issuedAsOf, listed, person, save, stage, state, table, tile } from "./parts.js";
 
 /** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, overpaid: number, through: number, shown: ?string}} Stall */
 /** @typedef {{number: number, time: number, cents: number, state: string}} Batch */
@@ -40,9 +40,9 @@ export function cash(_parts, watch) {
  * @param {Record<string, number>} cents
  * @param {number} unconfirmed
  */
-function sums({ issued, settled, provisional, unclaimed, forfeited, reserve, owed, redeemed }, unconfirmed) {
+function sums({ settled, provisional, unclaimed, forfeited, reserve, owed, redeemed }, unconfirmed) {
   return [
-    h("output.issued", {}, money(issued)),
+    issuedAsOf(state.node),
     h("div.tiles", {},
       tile("settled", "held", money(settled + provisional + unclaimed + forfeited), t("held-means")),
       tile("provisional", "owed", money(owed), t("owed-means")),
@@ -94,7 +94,12 @@ function batchRow({ number, time, cents, state: name }, outcome, draw) {
   /** @param {boolean} copy */
   const take = (copy) => attempt(outcome, async () => {
     if (copy && !confirm(t("copy-confirm", { prefix: `K${number}-` }))) return null;
-    await save(`${copy ? "COPY-of-" : ""}bank-${number}.csv`, `cash-outs/${number}/file`, { body: { copy } }).finally(draw);
+    try {
+      await save(`${copy ? "COPY-of-" : ""}bank-${number}.csv`, `cash-outs/${number}/file`, { body: { copy } }).finally(draw);
+    } catch (/** @type {any} */ error) {
+      if (error.code !== "no-record") throw error;
+      return offerAccounts(number, outcome);
+    }
     return note("plain", "sending", t("file-taken"));
   });
   const markPaid = attempt(outcome, async () => {
@@ -106,6 +111,20 @@ function batchRow({ number, time, cents, state: name }, outcome, draw) {
     ["sent", "paid"].includes(name) && h("button.small", { onclick: take(true) }, t("take-copy")),
   );
   return [`K${number}`, when(time), money(cents), stage(STAGES[name], t(`batch-${name}`)), actions];
+}
+
+/**
+ * The register's bank accounts for a batch that the books lack, and the button that approves them for a copy.
+ * @param {number} number
+ * @param {Element} outcome
+ */
+async function offerAccounts(number, outcome) {
+  const { shown, stalls } = await call("cash-outs/check", { body: { copy_of: number } });
+  const onclick = attempt(outcome, async () => {
+    await call("cash-outs", { body: { copy_of: number, shown } });
+    return note("good", "yes", t("copy-approved"));
+  });
+  return [note("care", "warning", t("problem-no-record")), payeeTable(stalls), h("button", { onclick }, t("approve-copy"))];
 }
 
 /**

@@ -6,12 +6,12 @@ import { note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
 import { heirFields } from "./closings.js";
 import { detailFields, detailList } from "./details.js";
-import { attempt, card, field, listed, nameOf, person, stage, table } from "./parts.js";
+import { attempt, card, listed, nameOf, person, stage, table } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{programme: ?string, id: string, cents: number, time: number, state: string}} Grant */
 /** @typedef {{programme: string, time: number, line: number, cents: number, fault: string}} LeftOut */
-/** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], left_out: LeftOut[]}} Report */
+/** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], earlier_grants: Grant[], left_out: LeftOut[]}} Report */
 
 /** @type {Record<string, string>} */
 const STAGES = { collected: "final", forwarded: "final", uncollected: "provisional", sent: "sending" };
@@ -66,9 +66,11 @@ function summary(address, { household, account, balance, heir, replaces }) {
 }
 
 /** @param {Report} report */
-function grantList({ grants, left_out: leftOut }) {
+function grantList({ grants, earlier_grants: earlier, left_out: leftOut }) {
   /** @param {Grant} grant */
   const row = ({ programme, cents, time, state }) => [nameOf({ name: programme }), when(time), money(cents), stage(STAGES[state] ?? "rejected", t(`grant-${state}`))];
+  /** @param {Grant[]} rows */
+  const list = (rows) => table(["programme", "date", "amount#", "status"], rows.map(row));
   /** @param {LeftOut} row */
   const why = ({ programme, line, cents, fault }) => {
     // The books keep the fault's code, and not its figures.
@@ -77,7 +79,9 @@ function grantList({ grants, left_out: leftOut }) {
   };
   return [
     leftOut.map(why),
-    grants.length ? table(["programme", "date", "amount#", "status"], grants.map(row)) : h("p.soft", {}, t("no-grants")),
+    grants.length > 0 && list(grants),
+    earlier.length > 0 && [h("b", {}, t("earlier-grants")), list(earlier)],
+    grants.length + earlier.length === 0 && h("p.soft", {}, t("no-grants")),
     grants.some(({ state }) => state === "uncollected") && h("p.soft", {}, t("uncollected-means")),
   ];
 }

@@ -60,7 +60,7 @@ async function refresh() {
     if (node.role === "agency") state.session = await call("session");
     if (main.firstChild && wasSignedOut !== isSignedOut()) return open();
     await Promise.all(watchers.map((draw) => draw()));
-    const { absent_notaries, halt, money, waiting_payers } = state.node;
+    const { absent_notaries, checkpoint, confirmed, halt, money, waiting_payers } = state.node;
     const offer = node.role === "agency" && !isSignedOut() && overruleOffer(await call("status"));
     show(
       notices,
@@ -68,6 +68,7 @@ async function refresh() {
       state.session?.member && state.session.waiting > 0 && h("a.plain", { href: "#/staff" }, note("care", "wait", t("notice-proposals", { count: state.session.waiting }))),
       halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),
+      money && !confirmed && note("care", "wait", t("notice-unconfirmed", { number: checkpoint })),
       absent_notaries.length > 0 && note("care", "alone", t("notice-absent-notaries", { hosts: absent_notaries.join(", ") })),
       waiting_payers.length > 0 && h("a.plain", { href: "#/overview" }, note("care", "wait", t("notice-waiting-payers"))),
     );

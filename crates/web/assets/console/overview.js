@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
-import { attempt, card, finality, person, save, state, table } from "./parts.js";
+import { attempt, card, finality, issuedAsOf, person, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
 import { undecidedNotice } from "./write-off.js";
 import { waitingPayersCard } from "./waiting-payers.js";
@@ -32,7 +32,7 @@ export function overview([skip], watch) {
   ];
 }
 
-function moneyParts({ money: cents, checkpoint, checkpoint_hash }) {
+function moneyParts({ money: cents }) {
   let x = 0;
   const slice = (part) => {
     const width = (100 * cents[part]) / (cents.issued || 1);
@@ -41,7 +41,7 @@ function moneyParts({ money: cents, checkpoint, checkpoint_hash }) {
   const tile = ([part, picture]) =>
     h(`div.tile.${part}`, {}, h("b.row", {}, icon(picture), t(part)), h("output", {}, money(cents[part])), h("span.soft", {}, t(`${part}-means`)));
   return [
-    h("div.row", {}, h("output.issued.grow", {}, money(cents.issued)), h("span.soft", {}, t("checkpoint", { number: checkpoint }), h("div.code", { title: checkpoint_hash }, checkpoint_hash.slice(0, 12)))),
+    issuedAsOf(state.node),
     svg("svg.shares", { "aria-hidden": "true" }, Object.keys(PARTS).map(slice)),
     h("div.tiles", {}, Object.entries(PARTS).map(tile)),
   ];

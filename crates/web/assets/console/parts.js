@@ -3,7 +3,7 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
-import { explain, t } from "../common/text.js";
+import { explain, money, t } from "../common/text.js";
 
 /**
  * `node` is the last answer of `/v1/console`, and `session` of `/v1/session`. `left` is aborted when the screen changes.
@@ -33,6 +33,14 @@ export function table(columns, rows) {
 
 /** A figure with its name, in the colour of `kind`. */
 export const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("b", {}, t(name)), h("output", {}, figure), h("span.soft", {}, below));
+
+/**
+ * All the money that is issued, and the checkpoint that the totals are for.
+ * @param {{money: {issued: number}, checkpoint: number, checkpoint_hash: string}} node
+ */
+export function issuedAsOf({ money: cents, checkpoint, checkpoint_hash: hash }) {
+  return h("div.row", {}, h("output.issued.grow", {}, money(cents.issued)), h("span.soft", {}, t("checkpoint", { number: checkpoint }), h("div.code", { title: hash }, hash.slice(0, 12))));
+}
 
 export const field = (label, control, hint) => h("label.field", {}, h("b", {}, label), control, hint && h("span.soft", {}, hint));
 

@@ -6,7 +6,7 @@ import { note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, field, listed, nameOf, table } from "./parts.js";
 
-/** @typedef {{name: ?string, time: ?number, payments: number, cents: number}} Listed A programme or a mint. */
+/** @typedef {{name: ?string, time: ?number, payments: number, cents: number, taken_back: number}} Listed A programme or a mint. */
 
 /**
  * @param {HTMLSelectElement} choice Is kept filled with the programmes.
@@ -20,7 +20,7 @@ export function programmesCard(choice, watch) {
   const option = (value, text) => h("option", { value }, text);
   const began = h("select", { required: true }, option("", ""), option("after", t("began-after")), option("before", t("began-before")));
   /** @param {Listed} programme */
-  const row = (programme) => [nameOf(programme), programme.time && when(programme.time), count(programme.payments), money(programme.cents)];
+  const row = (programme) => [nameOf(programme), programme.time && when(programme.time), count(programme.payments), money(programme.cents), money(programme.taken_back)];
 
   let lastCall = 0;
   const draw = async () => {
@@ -29,7 +29,7 @@ export function programmesCard(choice, watch) {
     // An earlier answer may lack a programme that has just been created and chosen.
     if (!answer || thisCall !== lastCall) return;
     const { programmes, upgraded } = answer;
-    show(list, programmes.length > 0 && table(["programme", "date", "grants#", "amount#"], programmes.map(row)));
+    show(list, programmes.length > 0 && table(["programme", "date", "grants#", "amount#", "taken-back#"], programmes.map(row)));
     const chosen = choice.value;
     show(choice, option("", t("choose-programme")), programmes.map((it) => it.name && option(it.name, it.name)));
     choice.value = chosen;

@@ -102,13 +102,24 @@ pub(super) async fn settings(State(console): State<Arc<Console>>) -> Result<Json
 /// Change those
 #[utoipa::path(put, path = "/v1/books", responses(
     (status = 200, description = "They are saved", body = BookSettings),
-    (status = 422, description = "That is no currency's code"),
+    (status = 422, description = "That is no currency's code, or money has been minted in another"),
+    (status = 503, description = "This node cannot tell yet whether money has been minted"),
 ))]
 pub(super) async fn change_settings(
     State(console): State<Arc<Console>>,
     Json(new): Json<BookSettings>,
 ) -> Result<Json<BookSettings>, Problem> {
     console.require_agency()?;
+    let present = console.office.books(|books, _| books.currency()).await?;
+    if !present.is_empty() && !present.eq_ignore_ascii_case(new.currency.trim()) {
+        let minted = console.handle.with(|device| super::is_up_to_date(device).map(|()| device.lattice().minted()));
+        if minted.await?? > 0 {
+            return Err(refuse(
+                format!("money has been minted in {present}, and nothing converts it"),
+                "currency-in-use",
+            ));
+        }
+    }
     console.office.books(move |books, _| books.set_currency(&new.currency)).await?;
     settings(State(console)).await
 }

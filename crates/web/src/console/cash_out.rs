@@ -3,6 +3,8 @@
 //! No disk can show that a file has not gone to the bank, since the disk may be an old one. So only the process that signed a batch
 //! gives its file as an original, and only once. Every other request gets a copy, and must say that it wants one.
 
+mod lost_batch;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -22,6 +24,7 @@ use kestrel_wallet::Refusal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::lost_batch::LostBatch;
 use super::exports::{CSV, may_export};
 use super::overpayments::Overpayments;
 use super::{Console, SLICE, now, refuse, shown};
@@ -33,7 +36,8 @@ const LARGEST_BATCH: usize = 10_000;
 /// The tags of the batches whose original files this process has yet to give out.
 #[derive(Default)]
 pub(super) struct Cash {
-    originals: Mutex<BTreeSet<u32>>,
+    /// Each has the stalls that were approved, since older books may be restored before its file is taken.
+    originals: Mutex<BTreeMap<u32, Vec<Household>>>,
     filing: tokio::sync::Mutex<()>,
 }
 
@@ -54,8 +58,13 @@ pub(super) struct CashOuts {
 #[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 pub(super) struct NextBatch {
     /// It takes the payments that the agency had claimed by this block of its own.
+    #[serde(default)]
     through: u32,
+    #[serde(default)]
     cents: u64,
+    /// Retire nothing, but approve the register's bank accounts for copies of this batch, which the books have no record of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    copy_of: Option<u32>,
     /// Take only this stall's payments that are held back, for the same reason as the one that `through` names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stall: Option<String>,
@@ -67,7 +76,7 @@ pub(super) struct NextBatch {
     shown: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 struct OwedStall {
     address: String,
     /// These two are missing if the register lacks it.
@@ -150,7 +159,7 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
                 _ if batch.tag == SETTLED => "settled",
                 _ if paid.contains_key(&(batch.number, batch.tag)) => "paid",
                 _ if !batch.is_final(device.lattice()) => "retiring",
-                _ if lock(&cash.originals).contains(&batch.tag) => "ready",
+                _ if lock(&cash.originals).contains_key(&batch.tag) => "ready",
                 _ => "sent",
             };
             ListedBatch { number: batch.number, time: batch.time, cents: batch.cents, state }
@@ -181,10 +190,14 @@ pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Json(wanted): Json<NextBatch>,
 ) -> Result<impl IntoResponse, Problem> {
-    let owed = console.owed_now().await?;
-    let (batch, redemptions) = owed.unchanged(&wanted)?;
-    let shown = batch.shown.unwrap_or_default();
-    Ok(([(shown::HEADER, shown.clone())], Json(BatchDryRun { shown, stalls: owed.by_stall(&redemptions) })))
+    let dry_run = if let Some(number) = wanted.copy_of {
+        LostBatch::of(&console, number).await?.dry_run()
+    } else {
+        let owed = console.owed_now().await?;
+        let (batch, redemptions) = owed.unchanged(&wanted)?;
+        BatchDryRun { shown: batch.shown.unwrap_or_default(), stalls: owed.by_stall(&redemptions) }
+    };
+    Ok(([(shown::HEADER, dry_run.shown.clone())], Json(dry_run)))
 }
 
 /// Retire what is owed, as a batch for the bank
@@ -201,6 +214,10 @@ pub(super) async fn retire(
     headers: HeaderMap,
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
+    if let Some(number) = wanted.copy_of {
+        LostBatch::of(&console, number).await?.approve(&console, &headers, wanted.shown.as_deref()).await?;
+        return list(State(console)).await;
+    }
     let owed = console.owed_now().await?;
     let (batch, redemptions) = owed.unchanged(&wanted)?;
     shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
@@ -215,9 +232,11 @@ pub(super) async fn retire(
     }
     let (tag, cash) =
         (if batch.settled { SETTLED } else { rand::random_range(SETTLED + 1..=u32::MAX) }, console.cash.clone());
+    let mut approved = Vec::new();
     if !batch.settled {
         let stalls = BTreeSet::from_iter(redemptions.iter().map(|redemption| redemption.send.account));
-        let stalls = Vec::from_iter(stalls.iter().map(|stall| owed.households[stall].clone()));
+        approved.extend(stalls.iter().map(|stall| owed.households[stall].clone()));
+        let stalls = approved.clone();
         console.office.books(move |books, _| books.record_batch(tag, &stalls)).await?;
     }
     let signed = console.handle.with(move |device| {
@@ -227,7 +246,7 @@ pub(super) async fn retire(
             return Err(Refusal::TooLittle { balance }.into());
         }
         let orders = Vec::from_iter(redemptions.iter().map(|it| it.retirement(device.network(), tag, minute())));
-        lock(&cash.originals).insert(tag);
+        lock(&cash.originals).insert(tag, approved);
         Ok::<_, Problem>(device.pay_named(&orders)?)
     });
     signed.await??;
@@ -240,6 +259,7 @@ pub(super) async fn retire(
     (status = 200, description = "reference,name,account,amount,currency,address", body = String, content_type = "text/csv"),
     (status = 404, description = "There is no such batch"),
     (status = 409, description = "It may have gone to the bank already, and `copy` is not set"),
+    (status = 422, description = "With `no-record`, the books lack its bank accounts: see `copy_of`"),
     (status = 503, description = "It is not final yet"),
 ))]
 pub(super) async fn file(
@@ -252,14 +272,25 @@ pub(super) async fn file(
     let (batch, payouts) = console.final_batch(number).await?;
     let (tag, stalls) = (batch.tag, console.checked_households(payouts.keys().copied().collect()).await?);
     // Making the file fixes its rows, so a call that is refused must not get that far.
-    let is_original = lock(&console.cash.originals).remove(&tag);
-    if !is_original && !request.copy {
+    let original = lock(&console.cash.originals).remove(&tag);
+    if original.is_none() && !request.copy {
         let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
         return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
     }
-    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await;
-    if is_original && file.is_err() {
-        lock(&console.cash.originals).insert(tag);
+    let approved = original.clone();
+    let file = console.office.books(move |books, _| {
+        if let Some(approved) = approved
+            && !books.has_batch(tag)?
+        {
+            books.record_batch(tag, &approved)?;
+        }
+        books.bank_file(&batch, &payouts, &stalls)
+    });
+    let file = file.await;
+    if let Some(approved) = original
+        && file.is_err()
+    {
+        lock(&console.cash.originals).insert(tag, approved);
     }
     Ok((CSV, file?))
 }
@@ -275,7 +306,7 @@ pub(super) async fn mark_paid(
     Path(number): Path<u32>,
 ) -> Result<Json<CashOuts>, Problem> {
     let (batch, _) = console.final_batch(number).await?;
-    if lock(&console.cash.originals).contains(&batch.tag) {
+    if lock(&console.cash.originals).contains_key(&batch.tag) {
         return Err(refuse("nobody has taken that batch's file yet", "not-sent"));
     }
     console.office.books(move |books, _| books.mark_paid(&batch, now())).await?;
@@ -384,7 +415,7 @@ impl Console {
     pub(super) async fn bank_files(&self) -> Result<BankFiles, Problem> {
         let _filing = self.cash.filing.lock().await;
         let mut files = self.office.books(|books, _| books.bank_files()).await?;
-        files.originals.extend(lock(&self.cash.originals).iter());
+        files.originals.extend(lock(&self.cash.originals).keys());
         Ok(files)
     }
 

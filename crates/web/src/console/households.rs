@@ -51,6 +51,8 @@ pub(super) struct HouseholdReport {
     replaces: Vec<String>,
     /// The latest first.
     grants: Vec<ListedGrant>,
+    /// The same for the household's earlier phones.
+    earlier_grants: Vec<ListedGrant>,
     /// Its rows that were left out of programmes which have paid it nothing.
     left_out: Vec<LeftOut>,
 }
@@ -63,7 +65,7 @@ struct ListedGrant {
     cents: u64,
     /// In seconds since 1970.
     time: u64,
-    /// `sent`, `uncollected`, `collected`, `forwarded`, `unfunded` or `rejected`.
+    /// `sent`, `uncollected`, `collected`, `forwarded`, `taken-back`, `unfunded` or `rejected`.
     state: &'static str,
 }
 
@@ -164,13 +166,17 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
         Some(account) => account.parse()?,
         None => address,
     };
-    let in_books = console.office.books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?)));
-    let (mut left_out, catalogue) = in_books.await?;
+    let in_books = console
+        .office
+        .books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?, books.earlier_phones(&address)?)));
+    let (mut left_out, catalogue, earlier_phones) = in_books.await?;
     let report = console.handle.with(move |device| {
         let record = record(device)?;
         let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));
         let (account, text) = (lattice.enrolled(&address), |account| lattice.address(account).to_string());
         left_out.retain(|row| paid.iter().all(|(series, _)| *series != Some(row.series())));
+        let mut earlier = Vec::from_iter(earlier_phones.iter().flat_map(|phone| PaidGrant::all_to(&record, phone)));
+        earlier.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
         let grant = |(series, PaidGrant { id, amount, time, state }): (Option<_>, _)| ListedGrant {
             programme: series.and_then(|series| catalogue.name_of(&series)),
             id: id.to_string(),
@@ -190,6 +196,7 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
             heir: account.and_then(|account| lattice.heir(account)).map(text),
             replaces: account.into_iter().flat_map(|heir| lattice.closed_to(heir)).take(100).map(text).collect(),
             grants: paid.into_iter().map(grant).collect(),
+            earlier_grants: earlier.into_iter().map(grant).collect(),
             left_out,
         })
     });

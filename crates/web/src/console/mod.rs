@@ -189,7 +189,9 @@ struct Overview {
     agency: String,
     /// Missing until this node has caught up.
     money: Option<Totals>,
-    /// The number of the last checkpoint that counts.
+    /// Whether it has compared its blocks with a peer's since it started. Until then its disk may be an old one.
+    confirmed: bool,
+    /// The number of the last checkpoint that counts. The totals are as of that.
     checkpoint: u64,
     /// Its hash, which an audit prints too.
     checkpoint_hash: String,
@@ -249,6 +251,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             address: device.identity().address().to_string(),
             agency,
             money: has_history(device).is_ok().then_some(Money::with_cash(lattice, cash).into()),
+            confirmed: is_up_to_date(device).is_ok(),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             equivocation: lattice.equivocation().is_some(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use kestrel_agency::TakenBack;
 use kestrel_agency::catalogue::{Catalogue, LookAlike, Summary};
 use kestrel_agency::grants::{Kind, Name};
 use kestrel_lattice::BlockStore;
@@ -39,10 +40,12 @@ pub(super) struct Mints {
 struct Listed {
     /// Missing if it went with a lost disk. It comes back when it is next used.
     name: Option<String>,
-    /// How many grants it has paid. A mint counts as one.
+    /// How many grants it has paid, without those that were taken back. A mint counts as one.
     payments: usize,
     /// Their sum.
     cents: u64,
+    /// The cents of its grants that nobody collected, and that went back to the agency.
+    taken_back: u64,
     /// When it last paid, or else when this data folder learnt its name, in seconds since 1970.
     time: Option<u64>,
 }
@@ -149,11 +152,30 @@ impl Console {
         self.handle.with(|device| Ok(record(device)?.totals())).await?
     }
 
+    /// The same less the grants that were taken back, and those.
+    pub(super) async fn net_totals(
+        &self,
+    ) -> Result<(BTreeMap<Series, SeriesTotal>, BTreeMap<Series, TakenBack>), Problem> {
+        let turn = self.handle.with(|device| {
+            let record = record(device)?;
+            let (mut totals, taken_back) = (record.totals(), TakenBack::by_programme(&record));
+            for (series, back) in &taken_back {
+                let total = totals.entry(*series).or_default();
+                total.payments -= back.payments;
+                total.cents = total.cents.saturating_sub(back.cents);
+            }
+            Ok((totals, taken_back))
+        });
+        turn.await?
+    }
+
     async fn list(&self, kind: Kind) -> Result<Vec<Listed>, Problem> {
         self.require_agency()?;
-        let chain = self.chain_totals().await?;
-        let listed =
-            |Summary { name, total, time }| Listed { name, payments: total.payments, cents: total.cents, time };
+        let (chain, taken_back) = self.net_totals().await?;
+        let listed = |Summary { series, name, total, time }| {
+            let taken_back = taken_back.get(&series).map_or(0, |back| back.cents);
+            Listed { name, payments: total.payments, cents: total.cents, taken_back, time }
+        };
         Ok(self.catalogue().await?.list(kind, chain).into_iter().map(listed).collect())
     }
 
@@ -162,7 +184,9 @@ impl Console {
         let turn = self.handle.with(move |device| {
             let record = record(device)?;
             let mints = record.unnamed_payments(&agency).filter(|mint| mint.seq >= forged_blocks);
-            Ok(mints.map(|mint| Listed { name: None, payments: 1, cents: mint.amount.cents(), time: None }).collect())
+            Ok(mints
+                .map(|mint| Listed { name: None, payments: 1, cents: mint.amount.cents(), taken_back: 0, time: None })
+                .collect())
         });
         turn.await?
     }

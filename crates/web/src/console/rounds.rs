@@ -38,7 +38,7 @@ pub(super) struct Period {
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec<RoundSummary>>, Problem> {
     console.require_agency()?;
     let mut rounds = console.office.books(|books, _| books.rounds()).await?;
-    if let Ok(totals) = console.chain_totals().await {
+    if let Ok((totals, _)) = console.net_totals().await {
         for round in &mut rounds {
             let total = totals.get(&Name::new(Kind::Programme, &round.programme).series());
             round.programme_paid = Some(total.map_or(0, |total| total.cents));

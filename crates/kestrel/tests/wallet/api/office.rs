@@ -72,6 +72,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.post(&format!("cash-outs/{number}/paid"), json!({}), 200);
 
     api.post("mints", json!({ "name": "one", "amount": 70 }), 200);
+    assert_eq!(api.get("places?place=", 200)[0]["households"], 1);
     let grants = api.file("get /v1/export/grants.csv?each=5", json!({}));
     api.send(api.request("post /v1/grants?programme=May").body(grants), 200).0.text().unwrap();
     assert_eq!(api.get(&format!("households/{stall}"), 200)["grants"][0]["cents"], 5);
