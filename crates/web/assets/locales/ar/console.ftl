@@ -23,9 +23,9 @@ notice-replaced = لم يعد هذا السجل يوقّع، لأن الهيئة
 notice-absent-notaries = هؤلاء الموثّقون لا يجيبون: { $hosts }.
 notice-waiting-payers = بعض الدفعات تنتظر أموال دافعيها منذ وقت طويل، والمستفيدون منها ينتظرون أيضًا.
 waiting-payers = دافعون لم تصل أموالهم
-waiting-sends = الدفعات
-waiting-sum = المجموع
-waiting-hours = ساعات الانتظار
+column-waiting-sends = الدفعات
+column-waiting-sum = المجموع
+column-waiting-hours = ساعات الانتظار
 waiting-payers-mean = قد تكون أموالهم في وادٍ منقطع، وقد لا تكون موجودة. إن كانت لن تصل أبدًا فأنهِ الانتظار بالأمر «kestrel settlement force ADDRESS». عندئذ يُرفض نهائيًا ما لا تغطيه أموال الدافع المسوّاة.
 
 ## Money

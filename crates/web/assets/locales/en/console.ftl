@@ -23,9 +23,9 @@ notice-replaced = This ledger signs no more, because the agency has named a new 
 notice-absent-notaries = These notaries do not answer: { $hosts }.
 notice-waiting-payers = Some payments have long waited for their payers’ money, and their payees wait too.
 waiting-payers = Payers whose money has not come
-waiting-sends = Payments
-waiting-sum = Sum
-waiting-hours = Hours waited
+column-waiting-sends = Payments
+column-waiting-sum = Sum
+column-waiting-hours = Hours waited
 waiting-payers-mean = Their money may be in a valley that is cut off, or may not exist. If it will never come, end the wait with “kestrel settlement force ADDRESS”. What the payer’s settled money does not cover is then rejected for good.
 
 ## Money

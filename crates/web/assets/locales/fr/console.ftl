@@ -23,9 +23,9 @@ notice-replaced = Ce grand livre ne signe plus, car l’agence a désigné une n
 notice-absent-notaries = Ces notaires ne répondent pas : { $hosts }.
 notice-waiting-payers = Des paiements attendent depuis longtemps l’argent de leurs payeurs, et leurs bénéficiaires attendent aussi.
 waiting-payers = Payeurs dont l’argent n’est pas arrivé
-waiting-sends = Paiements
-waiting-sum = Somme
-waiting-hours = Heures d’attente
+column-waiting-sends = Paiements
+column-waiting-sum = Somme
+column-waiting-hours = Heures d’attente
 waiting-payers-mean = Leur argent peut se trouver dans une vallée isolée, ou ne pas exister. S’il n’arrivera jamais, mettez fin à l’attente avec « kestrel settlement force ADDRESS ». Ce que l’argent réglé du payeur ne couvre pas est alors rejeté pour de bon.
 
 ## Money
