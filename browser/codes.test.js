@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
+import { PHONE, Rig, codeOn, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 /** A frame is filmed only if the page has shown it for so long. */
@@ -124,6 +124,33 @@ test("a restarted phone catches up, pays and gets its receipt through cameras al
   await tap(till, "Next");
   await sees(till, "main", "Not paid yet");
   for (const phone of [resident, stall]) assert.equal((await phone.call("status")).peers, 0);
+});
+
+test("a stall that has started with no radio is told that the money came, and its receipt catches it up", async (t) => {
+  const [rig, resident, stall] = await apart(t, [1, 2]);
+  await stall.stop("SIGKILL");
+  await stall.start();
+  const [purse, till] = await Promise.all([rig.open(resident.link), rig.open(stall.link)]);
+  await tap(till, "Get paid");
+  await ask(till, "6.60");
+  const { id } = await resident.payCode(await codeOn(till));
+  await purse.locator(".history a", { hasText: "6.60" }).tap();
+  await tap(purse, "Show it to them");
+  await film(rig, purse, (await resident.call(`history/${id}/code`)).frames.length);
+  await tap(till, "Scan their payment");
+  await filmReply(rig, till);
+  await tap(till, "Next");
+  await till.locator(".qr").waitFor();
+  assert.doesNotMatch(await till.locator("main").innerText(), /Not paid yet/);
+  await sees(till, "main .note", /6\.60.* came in.*must catch up/);
+
+  await tap(purse, "Scan their receipt");
+  await filmReply(rig, purse);
+  assert.equal((await resident.call(`payments/${id}`)).saved, true);
+  await tap(till, "Scan their payment");
+  await tap(till, "just after this phone started");
+  await tap(till, "It is this customer’s");
+  await sees(till, ".banner.accept", "6.60");
 });
 
 test("a damaged, foreign or oversized code gets its own message", async (t) => {

@@ -68,7 +68,7 @@ for (const how of ["she has left the screen", "she is still reading it"]) {
     let hasNote = false;
     await till.route("**/v1/history/*", async (route) => {
       const entry = await (await route.fetch()).json();
-      await route.fulfill({ json: { ...entry, note: hasNote ? { ...entry.note, words: "Rice" } : null } });
+      await route.fulfill({ json: { ...entry, ...(hasNote ? { note: { ...entry.note, words: "Rice" } } : { note: null, unfinished_sale: null }) } });
     });
     const { id } = await resident.payCode(code);
     await until(async () => {

@@ -92,6 +92,7 @@ test("its total includes what was recovered of a rejected part", async (t) => {
   const short = { ...settled, stage: "rejected", shown: "unfunded", advice: "refuse", amount: 500, moved: 300, confirmed: null };
   const json = { payments: [short, settled], paid: 2000, advice: "accept", arrivals: [] };
   await till.route("**/v1/requests/*", (route) => route.fulfill({ json }));
+  await till.route("**/v1/requests/*/served", (route) => route.fulfill({ json: { advice: "accept", earlier: null } }));
   await till.goto(`${till.url().split("#")[0]}#/sale?amount=2000&key=rice`);
   assert.equal(await till.locator(".banner .total").innerText(), "20.00");
   assert.equal(await till.getByText("You asked for").count(), 0);

@@ -94,15 +94,14 @@ test("the next link does not return to a served sale whose payment the node has 
   assert.doesNotMatch(till.url(), /#\/till/);
 });
 
-// An open bug. Only the first browser knows that it has not shown "Hand it over".
-test("expected to fail: another browser does not call an unfinished sale an earlier one", async (t) => {
+test("another browser does not call an unfinished sale an earlier one", async (t) => {
   const { rig, stall, resident, till } = await market(t, LIGHT);
   await resident.payCode(await ask(till, "12"), 500);
   await sees(till, ".note", "paid so far");
   const other = await rig.open(stall.link);
   await other.locator(".history a", { hasText: "+5.00" }).tap();
   await sees(other, ".banner h2", /Earlier sale|Unfinished sale/);
-  assert.equal(await headline(other), "Earlier sale", "the bug is fixed");
+  assert.equal(await headline(other), "Unfinished sale");
 });
 
 test("a waiting sale's payment stays pointed out, once the node has forgotten that it counted it", async (t) => {

@@ -443,6 +443,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A scan never ended](busy-camera.md) |
 | | [The wallet's known issues that had no test](untested-wallet-issues.md) |
 | | [Sales that the owner had left](left-sales.md) |
+| | [The node records what was shown](served-once.md) |
 | | [Notes that did not come, and histories that passed for whole](notes-and-histories.md) |
 | | [One request was paid twice](one-request-paid-twice.md) |
 | | [Open finds at a973a480](open-finds.md) |

@@ -139,7 +139,8 @@ def change_to_a_light_wallet_calls_an_earlier_income_maybe_claimed(binary: Path,
         settled(payer, stall)
         restart_as(stall, is_light=trigger)
         entry = stall.advice(income)
-        return entry["check"] != "maybe-claimed", f"the history says {told(entry)}"
+        is_right = entry["check"] != "maybe-claimed" and entry["advice"] == ("earlier" if trigger else "accept")
+        return is_right, f"the history says {told(entry)}"
 
 
 def follow_changes(stall: Phone, cursor: str, seconds: float) -> tuple[str, set[str] | None]:

@@ -16,6 +16,7 @@ mod own_chain;
 mod rig;
 mod roots;
 mod sales;
+mod serving;
 mod state_roots;
 mod stolen_ledger_key;
 mod wallet_log;

@@ -53,6 +53,9 @@ pub enum Error {
     /// That payment is not among the request's new arrivals.
     #[error("that payment may be an old one, or has answered another request")]
     NotAnAnswer,
+    /// The key of a sale or of a screen is empty, or too long to keep.
+    #[error("a key must have 1 to 128 bytes")]
+    BadKey,
     /// The order answers a request of the owner's own.
     #[error("this is your own code; nothing was paid")]
     OwnRequest,

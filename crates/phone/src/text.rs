@@ -79,7 +79,7 @@ macro_rules! names {
 }
 
 names!(Direction { Out => "out", In => "in", Mint => "mint" });
-names!(Advice { Accept => "accept", Wait => "wait", Risky => "risky", Refuse => "refuse" });
+names!(Advice { Accept => "accept", Wait => "wait", Risky => "risky", Refuse => "refuse", Earlier => "earlier" });
 names!(Unsaved { Alone => "alone", NoRoom => "no-room", Asking => "asking" });
 names!(LiabilityKind {
     Lost => "lost",

@@ -14,9 +14,9 @@ use kestrel_wallet::{Check, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::Error;
 use crate::calls::limit::Setting;
 use crate::text::{optional_text, text};
+use crate::{Error, ServedBefore, UnfinishedSale};
 
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
@@ -218,7 +218,8 @@ pub struct HistoryEntry {
     pub check: Option<Check>,
     /// Unless its check has passed, the date of the oldest proof that it rests on, in seconds since 1970, if it has one.
     pub proof_time: Option<u64>,
-    /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
+    /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`. It is `earlier`
+    /// for a final payment that she claimed before a change of role, which is safe and buys nothing now.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub advice: Option<Advice>,
@@ -228,6 +229,10 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub counted_for: Option<RequestName>,
+    /// For a payment to the owner, what a screen has recorded that it showed.
+    pub served: Option<ServedBefore>,
+    /// The sale that it is counted towards or names, until a screen has shown an answer for that.
+    pub unfinished_sale: Option<UnfinishedSale>,
 }
 
 /// What a payer has signed beside a payment. It does not prove that the payment is new.
@@ -378,6 +383,7 @@ impl<'a> View<'a> {
         if state.stage() == Stage::Rejected && self.device.awaits_decision(&id) {
             undecided = cents.saturating_sub(state.moved + state.owing.owed + state.owing.repaid);
         }
+        let is_live_income = direction == Direction::In && state.stage() != Stage::Rejected;
         let seconds = |minute| u64::from(minute) * 60;
         Ok(HistoryEntry {
             id,
@@ -417,6 +423,12 @@ impl<'a> View<'a> {
             advice,
             note: self.device.note(&id).map(PaymentNote::from),
             counted_for: self.device.answered(&id),
+            served: self.device.owner().and_then(|owner| owner.served(&id)).map(ServedBefore::from),
+            unfinished_sale: if is_live_income {
+                self.device.unfinished_sale(&id).map(UnfinishedSale::from)
+            } else {
+                None
+            },
         })
     }
 }

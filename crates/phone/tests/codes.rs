@@ -56,8 +56,10 @@ async fn refusal(phone: &Phone, frames: &[String]) -> BadCode {
 }
 
 async fn catch_up(phone: &Phone, other: &Phone) -> Result<Vec<String>> {
-    let Scanned::Question { reply } = scan(other, &phone.catch_up_code().await?).await? else { bail!("no question") };
-    assert_eq!(scan(phone, &reply).await?, Scanned::Answer);
+    let Scanned::Question { reply, .. } = scan(other, &phone.catch_up_code().await?).await? else {
+        bail!("no question")
+    };
+    assert!(matches!(scan(phone, &reply).await?, Scanned::Answer { .. }));
     await_summary(phone, |summary| summary.may_sign).await?;
     Ok(reply)
 }
@@ -95,12 +97,14 @@ async fn a_sale_is_made_and_saved_by_codes_between_any_two_roles() -> Result<()>
         let send =
             sign(buyer, stall, Order { request: stall.request(Some(b"rice"), amount).await?.name, ..order }).await?;
         let frames = buyer.payment_code(send).await?;
-        let Scanned::Payment { id, was_known: false, reply } = scan(stall, &frames).await? else { bail!("not new") };
+        let Scanned::Payment { id, was_known: false, reply, asks: false } = scan(stall, &frames).await? else {
+            bail!("not new")
+        };
         assert_eq!(id, send);
         assert_eq!(decided(stall, send).await?.advice, Some(Advice::Accept));
         assert_eq!(stall.open_request(b"rice", amount).await?.advice, Some(Advice::Accept));
         assert_eq!(buyer.payment(send).await?.unwrap().saved, Some(false));
-        assert_eq!(scan(buyer, &reply).await?, Scanned::Receipt { id });
+        assert_eq!(scan(buyer, &reply).await?, Scanned::Receipt { id, reply: Vec::new() });
         assert_eq!(buyer.payment(send).await?.unwrap().saved, Some(true));
         await_balance(stall, 6250).await?;
 
@@ -142,6 +146,28 @@ async fn a_restarted_phone_catches_up_by_a_fresh_code_only() -> Result<()> {
     let second =
         sign(buyer.phone(), stall.phone(), Order::new(b"oil", stall.phone().address(), 300.try_into()?)).await?;
     assert_eq!(second.seq, first.seq + 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_restarted_phones_catch_up_in_one_exchange_of_codes() -> Result<()> {
+    let village = Village::new()?;
+    let agency = village.start_agency().await?;
+    let mut phones = Vec::new();
+    for number in [BUYER, STALL] {
+        let config = village.enrol();
+        funded(&village, &agency, number, config.clone()).await?.stop().await?;
+        phones.push(without_radio(config)?);
+    }
+    let (buyer, stall) = (phones[0].phone(), phones[1].phone());
+    let Scanned::Question { reply, asks: true } = scan(stall, &buyer.catch_up_code().await?).await? else {
+        bail!("no question")
+    };
+    let Scanned::Answer { reply } = scan(buyer, &reply).await? else { bail!("no answer") };
+    assert_eq!(scan(stall, &reply).await?, Scanned::Answer { reply: Vec::new() });
+    for phone in [buyer, stall] {
+        await_summary(phone, |summary| summary.may_sign).await?;
+    }
     Ok(())
 }
 

@@ -249,16 +249,13 @@ impl<'a> Page<'a> {
         }
     }
 
-    /// Whether a payment is final and applied, and no other disk than this one has claimed it.
-    pub fn is_settled_on_this_disk(&self, send: &BlockId) -> bool {
-        let Some(state) = self.number_of(send).map(|number| self.state(number)) else { return false };
-        let is_own =
-            self.owner.own_claims().rank(send).is_some() && !self.owner.may_have_accepted_before(&*self.view, send);
-        state.stage() == Stage::Final && is_own && !self.view.is_disputed()
-    }
-
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.owner.trace(&*self.view, send);
+        // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better.
+        let is_settled = state.stage() == Stage::Final && !self.view.is_disputed();
+        if trace.check == Check::MaybeClaimed && is_settled && self.owner.has_claimed_as_new(send) {
+            return (Trace { check: Check::Passed, ..trace }, Advice::Earlier);
+        }
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;

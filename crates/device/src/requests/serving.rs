@@ -16,9 +16,15 @@ const UNKNOWN_SCREEN: Served = Served { screen: Hash::MAX, minute: None, was_ris
 
 impl<D: Disk> Device<D> {
     /// Records durably that a screen is about to show an answer for the payments of one sale. Returns what another screen
-    /// has shown for any of them, if one has. The others then get that record too.
-    pub fn serve(&mut self, sends: &[BlockId], screen: Hash, is_risky: bool) -> Result<Option<Served>, Refusal> {
-        let others = sends.iter().filter_map(|send| self.shown_before(send)).filter(|it| it.screen != screen);
+    /// has shown for any of them, if one has. The others then get that record too. `request` is set if the screen is its till.
+    pub fn serve(
+        &mut self,
+        sends: &[BlockId],
+        request: Option<RequestName>,
+        screen: Hash,
+        is_risky: bool,
+    ) -> Result<Option<Served>, Refusal> {
+        let others = sends.iter().filter_map(|send| self.shown_before(send, request)).filter(|it| it.screen != screen);
         let earlier = others.min_by_key(|served| served.was_risky);
         let record = match earlier {
             None => Served { screen, minute: self.calendar.minute, was_risky: is_risky },
@@ -42,9 +48,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// A payment may have been shown with no record: before this log saw it, or by a client that only reads the advice.
-    fn shown_before(&self, send: &BlockId) -> Option<Served> {
+    fn shown_before(&self, send: &BlockId, till: Option<RequestName>) -> Option<Served> {
         let owner = self.owner()?;
-        let is_unrecorded = self.answered(send).is_some_and(|request| self.sale(request).is_none());
+        let is_unrecorded =
+            self.answered(send).is_some_and(|request| Some(request) != till && self.sale(request).is_none());
         match owner.served(send) {
             None if is_unrecorded || owner.arrived(send).is_none() => Some(UNKNOWN_SCREEN),
             served => served,

@@ -697,3 +697,22 @@ fn a_lost_payment_that_her_stand_in_has_forgotten_stays_lost_in_a_lattice_that_l
         mesh.cut_power(OWNER);
     }
 }
+
+#[test]
+fn a_stand_in_calls_her_settled_income_an_earlier_sale_and_never_risky() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[LEDGER, GATEWAY, OWNER, OTHER]);
+    mesh.wait(10);
+    let income = mesh.pay(OTHER, OWNER, 500);
+    mesh.wait(30);
+    assert_eq!(advice(&mut mesh, &income), Some(Advice::Accept));
+    begin_to_fall_behind(&mut mesh);
+    let mut answers = Vec::new();
+    for _ in 0..120 {
+        mesh.wait(1);
+        answers.extend(advice(&mut mesh, &income));
+    }
+    answers.dedup();
+    assert!(mesh[OWNER].has_stand_in());
+    assert!(!answers.contains(&Advice::Risky) && answers.last() == Some(&Advice::Earlier), "{answers:?}");
+}

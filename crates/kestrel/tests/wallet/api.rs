@@ -308,6 +308,14 @@ fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
     for (key, status) in [("later", 409), ("b", 200), ("b", 200), ("a", 409), ("unopened", 409)] {
         api.check(api.request(&format!("put /v1/requests/{key}/answer")).json(&json!({ "id": id })), status);
     }
+
+    // Only the first screen is told of no earlier answer.
+    let mut serve = |path: &str, screen: &str, status| {
+        api.check(api.request(&format!("put /v1/{path}/served")).json(&json!({ "screen": screen })), status)
+    };
+    assert_eq!(serve("requests/b", "till", 200), json!({ "advice": "risky", "earlier": null }));
+    assert_eq!(serve(&format!("history/{id}"), "history", 200)["earlier"]["advice"], "risky");
+    serve("requests/b", "", 422);
 }
 
 fn examine_codes(api: &mut Examiner, stall: &Examiner, id: &str) {

@@ -106,7 +106,7 @@ impl From<Error> for Problem {
                 Self::new(StatusCode::GONE, format!("{error}; /v1/payments has its verdict")).code("left-history")
             }
             Error::NotOwnAccount => Self::new(StatusCode::NOT_FOUND, error),
-            Error::BadCursor | Error::StaleCursor => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::BadCursor | Error::StaleCursor | Error::BadKey => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             Error::OwnRequest => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error).code("own-code"),
             Error::NotAnAnswer => Self::new(StatusCode::CONFLICT, error),
         }

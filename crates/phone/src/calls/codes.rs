@@ -3,11 +3,11 @@
 use kestrel_device::{Device, Message, NoteMessage};
 use kestrel_lattice::{BlockId, PublicKey};
 use kestrel_store::Folder;
-use kestrel_wallet::{Keep, Message as Owner};
+use kestrel_wallet::{Keep, Message as Owner, Readiness};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::code::{BadCode, Content, Reading};
+use crate::code::{BadCode, Content, Question, Reading};
 use crate::text::text;
 use crate::{Error, Phone};
 
@@ -33,6 +33,8 @@ pub enum Scanned {
         /// The frames of the receipt, to show to the payer. There are none if this phone cannot be the payment's witness,
         /// as when the payment is settled and has come without its signature.
         reply: Vec<String>,
+        /// Whether the receipt also has this phone's catch-up question. Scan the payer's answer next.
+        asks: bool,
     },
     /// A receipt. The owner's payment is now saved.
     Receipt {
@@ -40,14 +42,23 @@ pub enum Scanned {
         #[serde(serialize_with = "text")]
         #[schema(value_type = String)]
         id: BlockId,
+        /// If the payee has yet to catch up, the frames of the answer to her question. Show them to her.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        reply: Vec<String>,
     },
     /// Another phone's [`Phone::catch_up_code`].
     Question {
         /// The frames of the answer, to show to that phone.
         reply: Vec<String>,
+        /// Whether the answer also has this phone's own question. Scan that phone's answer next.
+        asks: bool,
     },
     /// The answer to this phone's. It counts as a neighbour's would.
-    Answer,
+    Answer {
+        /// If the other phone too has yet to catch up, the frames of the answer to its question.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        reply: Vec<String>,
+    },
 }
 
 impl Phone {
@@ -65,7 +76,7 @@ impl Phone {
     /// The question that a wallet must ask another after each start, before it may sign or advise.
     pub async fn catch_up_code(&self) -> Result<Vec<String>, Error> {
         let challenge = self.run;
-        self.show(move |device| Ok(Content::HeadRequest { challenge, height: device.own_height() })).await
+        self.show(move |device| Ok(Content::HeadRequest(Question { challenge, height: device.own_height() }))).await
     }
 
     /// Takes the frames that a camera has seen so far, with the latest last. Taking a code again does no harm.
@@ -80,19 +91,22 @@ impl Phone {
             Content::Payment { to, chain, keep, note } if to == self.owner => {
                 self.take_payment(author, chain, keep, note).await
             }
-            Content::Receipt { receipt, note } if receipt.id.account == self.owner => {
+            Content::Receipt { receipt, note, question } if receipt.id.account == self.owner => {
                 let id = receipt.id;
                 self.handle.visit(author, with_note(note, Owner::Receipt(receipt))).await?;
                 match self.handle.with(move |device| device.is_saved(&id)).await? {
-                    Some(true) => Ok(Scanned::Receipt { id }),
+                    Some(true) => Ok(Scanned::Receipt { id, reply: self.answer_in_passing(author, question).await? }),
                     Some(false) => Err(BadCode::Damaged.into()),
                     None => Err(BadCode::NotForThisPhone.into()),
                 }
             }
-            Content::HeadRequest { challenge, height } => self.answer(author, challenge, height).await,
-            Content::HeadReply { challenge, reply } if challenge == self.run => {
+            Content::HeadRequest(question) => {
+                let own = self.open_question().await?;
+                Ok(Scanned::Question { reply: self.answer(author, question, own).await?, asks: own.is_some() })
+            }
+            Content::HeadReply { challenge, reply, question } if challenge == self.run => {
                 self.handle.visit(author, vec![Owner::HeadReply(reply).into()]).await?;
-                Ok(Scanned::Answer)
+                Ok(Scanned::Answer { reply: self.answer_in_passing(author, question).await? })
             }
             _ => Err(BadCode::NotForThisPhone.into()),
         }
@@ -126,23 +140,45 @@ impl Phone {
         if !is_listed().await? {
             return Err(BadCode::NotKept.into());
         }
-        let reply = match receipt {
-            Some(receipt) => self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt })).await?,
-            None => Vec::new(),
+        let Some(receipt) = receipt else {
+            return Ok(Scanned::Payment { id, was_known, reply: Vec::new(), asks: false });
         };
-        Ok(Scanned::Payment { id, was_known, reply })
+        let question = self.open_question().await?;
+        let reply = self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt, question })).await?;
+        Ok(Scanned::Payment { id, was_known, reply, asks: question.is_some() })
     }
 
-    async fn answer(&self, asker: PublicKey, challenge: u64, height: u32) -> Result<Scanned, Error> {
+    /// This phone's question, while no neighbour has answered it.
+    async fn open_question(&self) -> Result<Option<Question>, Error> {
+        let challenge = self.run;
+        let ask = move |device: &mut Device<Folder>| {
+            let is_asking = device.readiness() == Some(Readiness::Asking);
+            if is_asking { Some(Question { challenge, height: device.own_height() }) } else { None }
+        };
+        Ok(self.handle.with(ask).await?)
+    }
+
+    /// The frames of the answer to a question. `own` goes with it.
+    async fn answer(&self, asker: PublicKey, question: Question, own: Option<Question>) -> Result<Vec<String>, Error> {
+        let Question { challenge, height } = question;
         for answer in self.handle.visit(asker, vec![Owner::HeadRequest(height).into()]).await? {
             if let Message::Owner(Owner::HeadReply(reply)) = answer
                 && reply.is_caught_up
             {
-                let reply = self.show(move |_| Ok(Content::HeadReply { challenge, reply })).await?;
-                return Ok(Scanned::Question { reply });
+                return self.show(move |_| Ok(Content::HeadReply { challenge, reply, question: own })).await;
             }
         }
         Err(Error::NotCaughtUp)
+    }
+
+    /// The same for a question that came with another message, which counts even if this phone has no answer to show.
+    /// It asks nothing in return, so the exchange ends.
+    async fn answer_in_passing(&self, asker: PublicKey, question: Option<Question>) -> Result<Vec<String>, Error> {
+        let Some(question) = question else { return Ok(Vec::new()) };
+        match self.answer(asker, question, None).await {
+            Err(Error::NotCaughtUp | Error::BadCode(_)) => Ok(Vec::new()),
+            answered => answered,
+        }
     }
 
     async fn show<F>(&self, content: F) -> Result<Vec<String>, Error>

@@ -11,6 +11,7 @@ pub mod pay;
 pub mod payee;
 pub mod pin;
 pub mod request;
+pub mod serving;
 pub mod standings;
 pub mod till;
 pub mod wait;

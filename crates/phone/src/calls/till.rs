@@ -3,15 +3,15 @@
 //! A payment counts towards a request if it is new and its note names that request, until the amount is reached. The owner
 //! may count any other new payment by hand. No clock plays a part.
 
-use kestrel_device::{Device, Income, Novelty};
+use kestrel_device::{Device, Income, Novelty, TillSale};
 use kestrel_lattice::{Amount, BlockId};
 use kestrel_store::Folder;
-use kestrel_wallet::Check;
 use kestrel_wallet::history::{Advice, Stage};
 use kestrel_wallet::note::RequestName;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::serving::check_key;
 use crate::text::{optional_text, text};
 use crate::view::View;
 use crate::{Error, HistoryEntry, Phone};
@@ -32,6 +32,19 @@ pub struct OpenRequest {
     pub advice: Option<Advice>,
     /// The payments that do not count, but may be this customer's, oldest first. Point them out to the owner.
     pub arrivals: Vec<Arrival>,
+    /// Those of which the wallet can say nothing until it has caught up. While there is one, do not call the request unpaid.
+    pub unchecked: Vec<UncheckedArrival>,
+}
+
+/// A payment to the owner that may be meant for a request, and that the wallet cannot judge until it has caught up.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct UncheckedArrival {
+    /// The id of its send.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub id: BlockId,
+    /// In cents.
+    pub amount: u64,
 }
 
 /// A payment to the owner that may be meant for a request, and does not count towards it.
@@ -48,33 +61,51 @@ pub struct Arrival {
     /// The payment as in the history, except that its advice is at best `risky`. While the wallet is catching up, and
     /// cannot tell yet whether the payment is new, that is `wait`.
     pub payment: HistoryEntry,
-    /// If so, it only fails to name the request or came while the wallet was catching up, and
-    /// the owner may count it. If not, it may have bought something before.
+    /// If so, it only fails to name the request, or `came_after_a_start`, and the owner may count it. If not, it may have
+    /// bought something before.
     pub is_new: bool,
+    /// Whether only a recent start keeps the wallet from telling that it is new, since its disk may be an old one.
+    pub came_after_a_start: bool,
 }
 
 impl Phone {
     /// Opens a request under a random key of the caller's, unless it is open, and says how far it has been paid. Call it
     /// before showing [`Phone::request`], and again after each change. Without an amount, any one payment answers it.
     pub async fn open_request(&self, key: &[u8], amount: Option<Amount>) -> Result<OpenRequest, Error> {
-        let till = Till { name: RequestName::of_key(key), asked: amount.map(Amount::cents) };
-        let open = move |device: &mut Device<Folder>| {
-            let was_open = device.open_request(till.name);
+        let till = Till::new(key, amount);
+        self.follow_till(till, move |device| device.open_request(till.name)).await
+    }
+
+    /// [`Phone::open_request`] for a client that calls [`Phone::serve_request`] before it shows an answer. Until one does,
+    /// the sale's payments name it as their `unfinished_sale`.
+    pub async fn open_sale(&self, key: &str, amount: Option<Amount>) -> Result<OpenRequest, Error> {
+        check_key(key.as_bytes())?;
+        let sale = TillSale { key: key.into(), amount };
+        self.follow_till(Till::new(key.as_bytes(), amount), move |device| device.open_sale(sale.clone())).await
+    }
+
+    /// `open` opens the request, and says whether it was open.
+    async fn follow_till<F>(&self, till: Till, open: F) -> Result<OpenRequest, Error>
+    where
+        F: Fn(&mut Device<Folder>) -> bool + Send + 'static,
+    {
+        let count = move |device: &mut Device<Folder>| {
+            let was_open = open(device);
             till.count_named_payments(device);
             (was_open, device.answers_to(till.name), till.uncounted(device))
         };
-        let (was_open, answers, uncounted) = self.reviewed(open).await?;
+        let (was_open, answers, uncounted) = self.reviewed(count).await?;
         let describe = move |view: View<'_>| {
-            let mut numbers = Vec::from_iter(answers.iter().filter_map(|send| view.page.number_of(send)));
-            if numbers.len() < answers.len() {
-                return Err(if view.has_compared() { Error::LeftHistory } else { Error::NotCaughtUp });
+            let Counted { payments, paid, advice } = till.add_up(&view, &answers)?;
+            let (mut arrivals, mut unchecked) = (Vec::new(), Vec::new());
+            for income in &uncounted {
+                let Some(number) = view.page.number_of(&income.id) else { continue };
+                match view.payment(number) {
+                    Ok(payment) => arrivals.push(Arrival::of(payment, income.novelty)),
+                    Err(_) => unchecked.push(UncheckedArrival { id: income.id, amount: income.cents }),
+                }
             }
-            numbers.sort_unstable();
-            let payments =
-                numbers.into_iter().map(|number| counted_payment(&view, number)).collect::<Result<Vec<_>, _>>()?;
-            let paid = payments.iter().fold(0, |paid, payment| till.add(paid, payment.amount, recovered(payment)));
-            let arrivals = uncounted.iter().filter_map(|income| Arrival::of(&view, income)).collect();
-            Ok(OpenRequest { was_open, advice: till.advise(&payments, paid), payments, paid, arrivals })
+            Ok(OpenRequest { was_open, advice, payments, paid, arrivals, unchecked })
         };
         self.look(describe).await?
     }
@@ -88,26 +119,48 @@ impl Phone {
 }
 
 impl Arrival {
-    /// None while the wallet may not say how the payment stands.
-    fn of(view: &View<'_>, income: &Income) -> Option<Self> {
-        let mut payment = view.payment(view.page.number_of(&income.id)?).ok()?;
-        if payment.advice == Some(Advice::Accept) {
-            payment.advice = Some(if income.novelty == Novelty::NotKnownYet { Advice::Wait } else { Advice::Risky });
+    fn of(mut payment: HistoryEntry, novelty: Novelty) -> Self {
+        if matches!(payment.advice, Some(Advice::Accept | Advice::Earlier)) {
+            payment.advice = Some(if novelty == Novelty::NotKnownYet { Advice::Wait } else { Advice::Risky });
         }
-        let is_new = matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay);
-        Some(Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new })
+        let came_after_a_start = novelty == Novelty::ForOwnerToSay;
+        let is_new = novelty == Novelty::New || came_after_a_start;
+        Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new, came_after_a_start }
     }
 }
 
 /// The rules for one request.
 #[derive(Clone, Copy)]
-struct Till {
-    name: RequestName,
+pub(super) struct Till {
+    pub name: RequestName,
     /// In cents.
     asked: Option<u64>,
 }
 
+/// The fields of an [`OpenRequest`] that say how far it has been paid.
+pub(super) struct Counted {
+    payments: Vec<HistoryEntry>,
+    paid: u64,
+    pub advice: Option<Advice>,
+}
+
 impl Till {
+    pub fn new(key: &[u8], amount: Option<Amount>) -> Self {
+        Self { name: RequestName::of_key(key), asked: amount.map(Amount::cents) }
+    }
+
+    pub fn add_up(self, view: &View<'_>, answers: &[BlockId]) -> Result<Counted, Error> {
+        let mut numbers = Vec::from_iter(answers.iter().filter_map(|send| view.page.number_of(send)));
+        if numbers.len() < answers.len() {
+            return Err(if view.has_compared() { Error::LeftHistory } else { Error::NotCaughtUp });
+        }
+        numbers.sort_unstable();
+        let payments = numbers.into_iter().map(|number| counted_payment(view, number));
+        let payments = payments.collect::<Result<Vec<_>, _>>()?;
+        let paid = payments.iter().fold(0, |paid, payment| self.add(paid, payment.amount, recovered(payment)));
+        Ok(Counted { advice: self.advise(&payments, paid), payments, paid })
+    }
+
     fn is_reached_by(self, paid: u64) -> bool {
         paid >= self.asked.unwrap_or(1)
     }
@@ -171,11 +224,11 @@ impl Till {
     }
 }
 
-/// After a change of role the history lists her old payments afresh, as `maybe-claimed`. One that is counted was new for this sale.
+/// After a change of role the history calls her old payments earlier ones. One that is counted was new for this sale.
 fn counted_payment(view: &View<'_>, number: u32) -> Result<HistoryEntry, Error> {
     let mut payment = view.payment(number)?;
-    if payment.check == Some(Check::MaybeClaimed) && view.page.is_settled_on_this_disk(&payment.id) {
-        (payment.check, payment.advice) = (Some(Check::Passed), Some(Advice::Accept));
+    if payment.advice == Some(Advice::Earlier) {
+        payment.advice = Some(Advice::Accept);
     }
     Ok(payment)
 }

@@ -62,21 +62,29 @@ pub enum Content {
         receipt: Receipt,
         /// For its note.
         note: Option<NoteMessage>,
+        /// The payee's own, if she has yet to catch up.
+        question: Option<Question>,
     },
-    /// After a start: what do you hold of my chain?
-    HeadRequest {
-        /// New at each start.
-        challenge: u64,
-        /// The length of the chain that the author holds.
-        height: u32,
-    },
+    /// A question by itself.
+    HeadRequest(Question),
     /// The answer to that.
     HeadReply {
-        /// The request's.
+        /// The question's.
         challenge: u64,
         /// The answer.
         reply: HeadReply,
+        /// The author's own, if she too has yet to catch up.
+        question: Option<Question>,
     },
+}
+
+/// After a start: what do you hold of my chain?
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// New at each start.
+    pub challenge: u64,
+    /// The length of the chain that the author holds.
+    pub height: u32,
 }
 
 /// How far the reading of a code has got.

@@ -27,6 +27,8 @@ pub enum Advice {
     Risky,
     /// It is rejected.
     Refuse,
+    /// It is final, and she claimed it on this disk before the present store listed it. It is safe, and buys nothing now.
+    Earlier,
 }
 
 /// What bears on the answer, beside the payment itself.

@@ -38,6 +38,11 @@ impl Owner {
         &self.own_claims
     }
 
+    /// Whether this disk has claimed a send, and nothing then suggested that another had.
+    pub(crate) fn has_claimed_as_new(&self, send: &BlockId) -> bool {
+        self.own_claims.rank(send).is_some() && !self.claims.doubts.is_maybe_claimed(send)
+    }
+
     /// Whether a send that she has a receive of may have been served on another disk. A grant or her own send buys nothing.
     pub(super) fn may_be_served_elsewhere(&self, view: &dyn View, send: &BlockId) -> bool {
         let is_sale = send.account != self.address && send.account != view.network().agency_address();

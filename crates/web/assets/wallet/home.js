@@ -10,7 +10,6 @@ import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
-import { unfinishedSaleOf, wasAcceptedAlone } from "./unfinished.js";
 
 const PAGE = 20;
 const RELOAD_INCOMPLETE_MS = 5000;
@@ -142,7 +141,7 @@ function row(payment) {
           : why && h("p.why", {}, t(why)),
         payment.repays && h("p.why", {}, t(`repayment-${direction}`)),
         payment.withheld && h("p.why", {}, t("withheld")),
-        unfinishedSaleOf(payment) && !wasAcceptedAlone(id) && h("p.why", {}, t("unfinished-sale")),
+        payment.unfinished_sale && h("p.why", {}, t("unfinished-sale")),
       ),
     ),
   );

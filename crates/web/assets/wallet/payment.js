@@ -10,9 +10,9 @@ import { orderOf, update } from "./orders.js";
 import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
+import { servePayment } from "./serving.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
 import { fetchSale } from "./till.js";
-import { noteAcceptedAlone, unfinishedSaleOf, wasLeftRisky } from "./unfinished.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
@@ -24,7 +24,7 @@ const RECHECK_MS = 1000;
  */
 async function fetchWithSale(id) {
   const now = await call(`history/${encodeURIComponent(id)}`);
-  const sale = unfinishedSaleOf(now);
+  const sale = now.unfinished_sale;
   if (!sale || now.counted_for) return { now, sale };
   const { advice, payments } = await fetchSale(sale);
   const isPaidByOthers = advice && !payments.some((counted) => counted.id === now.id);
@@ -38,30 +38,27 @@ export function payment({ id = "", order, repeat }, screen) {
   // Another purchase from a till has a request of its own.
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
-  // A note that comes a moment late must not take away the answer that she is reading.
-  let hasAccepted = false;
-  const refresh = follow(screen, live, () => fetchWithSale(id), ({ now, sale }) => {
-    const isWhole = sale && now.amount >= Number(sale.amount);
-    if (isWhole && !hasAccepted) {
+  const ask = async () => {
+    const { now, sale } = await fetchWithSale(id);
+    const hasAnswer = !sale && !isSettledIncome(now) && !screen.left.aborted;
+    return { now, sale, serving: hasAnswer ? await servePayment(now) : null };
+  };
+  const refresh = follow(screen, live, ask, ({ now, sale, serving }) => {
+    if (sale && now.amount >= Number(sale.amount)) {
       location.replace(toSale(sale));
       return false;
     }
-    if (sale && !isWhole) show(live, partOf(sale, now));
-    else if (sale) show(live, adviceBanner(now.advice, now), reasons(now));
+    if (sale) show(live, partOf(sale, now));
     else if (now.repays) show(live, repayment(now));
-    else show(live, now.direction === "in" ? received(now) : sent(now, repeat, mayRepeat));
+    else show(live, now.direction === "in" ? received(now, serving) : sent(now, repeat, mayRepeat));
     noteShown(now.id);
-    if (!sale && now.advice === "accept" && !document.hidden) {
-      hasAccepted = true;
-      noteAcceptedAlone(now.id);
-    }
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
     order = null;
     claimOffer(offer, now, refresh);
     lossChoices(choices, now, refresh, screen.left);
     if (!naming.firstChild && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
-    return now.direction === "in" && (now.can_flip || now.withheld || !["accept", null].includes(now.advice));
+    return now.direction === "in" && (now.can_flip || now.withheld || !["accept", "earlier", null].includes(now.advice));
   });
   return [
     heading(t("payment")),
@@ -87,6 +84,8 @@ export function follow({ watch, left }, live, ask, draw) {
   const showUnknown = () => show(live, banner("wait", "unknown", t("advice-unknown")));
   let canChange = false;
   const refresh = oneAtATime(async () => {
+    // The node records an answer as shown, so a tab that nobody is looking at must not ask.
+    if (document.hidden) return showUnknown();
     const silence = setTimeout(showUnknown, SILENCE_MS);
     const answer = await ask().finally(() => clearTimeout(silence));
     if (!state.trouble && !left.aborted) canChange = draw(answer);
@@ -96,40 +95,49 @@ export function follow({ watch, left }, live, ask, draw) {
   // News of a cheat further back changes the answer, though no payment of hers has changed.
   const timer = setInterval(() => canChange && !state.trouble && !document.hidden && refresh(), RECHECK_MS);
   left.addEventListener("abort", () => clearInterval(timer));
+  document.addEventListener("visibilitychange", () => document.hidden || refresh(), { signal: left });
   return refresh;
 }
 
-export const adviceBanner = (advice, payment) => banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment);
+/**
+ * The advice on a payment or a sale. If another screen has shown an answer, only the owner knows whether she has served it.
+ * @param {any} payment
+ * @param {import("./serving.js").Serving} serving
+ */
+export function answerOn(payment, { advice, earlier }) {
+  const isKnown = earlier && earlier.time !== null;
+  const told = earlier && note("care", "warning", isKnown ? t(`served-${earlier.advice}`, { time: when(earlier.time) }) : t("served-maybe"));
+  if (advice === "earlier") return receivedEarlier(payment);
+  if (earlier && advice === "accept") return [banner("earlier", "wait", t(earlier.advice === "risky" ? "once-risky-sale" : "earlier-sale"), payment), told];
+  return [banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment), isKnown && told];
+}
 
 /**
  * Whether a payment is final and in the balance, and came before this disk listed it. It is safe, but buys nothing now.
- * @param {{stage: string, claimed: boolean, check: ?string}} payment
+ * @param {{advice: ?string, stage: string, claimed: boolean, check: ?string}} payment
  */
-export const isEarlierIncome = (payment) => payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed";
+export const isEarlierIncome = (payment) => payment.advice === "earlier" || (payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed");
 
-/** @param {any} payment */
-export function earlierSale(payment) {
-  const what = payment.advice === "accept" && wasLeftRisky(payment.id) ? "once-risky" : "earlier";
-  return [banner("earlier", "wait", t(`${what}-sale`), payment), note("care", "warning", t(`${what}-sale-means`))];
-}
+const isGrant = (payment) => payment.stage === "final" && payment.with === state.wallet.agency;
 
-/** @type {(sale: import("./unfinished.js").Unfinished) => string} */
+/** Whether it is shown with no advice. */
+const isSettledIncome = (payment) => !state.wallet.equivocation && (isGrant(payment) || isEarlierIncome(payment));
+
+const receivedEarlier = (payment) => [banner("earlier", "wait", t("received-earlier"), payment), note("plain", "in", t("received-earlier-means"))];
+
+/** @type {(sale: {key: string, amount: ?number}) => string} */
 const toSale = ({ amount, key }) => to("sale", { amount, key });
 
-/** @type {(sale: import("./unfinished.js").Unfinished, payment: any) => any[]} */
+/** @type {(sale: {key: string, amount: ?number}, payment: any) => any[]} */
 const partOf = (sale, payment) => [
   banner("wait", "wait", t("unfinished-sale"), payment),
   h("a.button", { href: toSale(sale) }, t("see-sale")),
   reasons(payment),
 ];
 
-function received(payment) {
-  const isGrant = payment.stage === "final" && payment.with === state.wallet.agency;
-  // Only the till that has counted a payment says to hand over goods for it.
-  if (payment.counted_for && payment.advice === "accept") return [earlierSale(payment), reasons(payment)];
-  if (state.wallet.equivocation || !(isGrant || isEarlierIncome(payment))) return [adviceBanner(payment.advice, payment), reasons(payment)];
-  const headline = isGrant ? banner("paid", "in", t("grant"), payment) : banner("earlier", "wait", t("received-earlier"), payment);
-  return [headline, !isGrant && note("plain", "in", t("received-earlier-means")), wordsOf(payment), meaning(payment)];
+function received(payment, serving) {
+  if (serving) return [answerOn(payment, serving), reasons(payment)];
+  return [isGrant(payment) ? banner("paid", "in", t("grant"), payment) : receivedEarlier(payment), wordsOf(payment), meaning(payment)];
 }
 
 /**

@@ -6,7 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
 import { amountForm, heading, ignoreDoubleTap, to } from "./parts.js";
 import { recall, remember, state } from "./state.js";
-import { beginSale, endSale } from "./till.js";
+import { beginSale } from "./till.js";
 
 const MOST_SHOWN = 1000;
 
@@ -19,7 +19,6 @@ export function noteShown(id) {
 export const wasShown = (id) => recall("shown", []).includes(id);
 
 export function request(_, { watch }) {
-  endSale();
   const [anyAmount, limitButton] = [h("div.stack", {}, h("button", { onclick: () => beginSale(null) }, t("any-amount"))), h("a.button", { href: to("limit") })];
   ignoreDoubleTap(anyAmount);
   watch(() => show(limitButton, t("limit-is", { limit: money(state.wallet.limit) })));

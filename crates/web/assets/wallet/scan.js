@@ -39,7 +39,7 @@ export function scan({ only, ...origin }, { left }) {
     });
     if (left.aborted) return;
     if (scanned.kind === "partly") return show(progress, h("label", {}, t("code-reading"), h("progress", { max: scanned.of, value: scanned.read })));
-    if (!scanned.reply?.length && !scanned.was_known) return location.replace(backTo(scanned.kind === "payment" ? { ...origin, id: scanned.id } : { id: scanned.id }));
+    if (!scanned.reply?.length && !scanned.was_known) return location.replace(backTo({ ...origin, id: scanned.id ?? origin.id }));
     sessionStorage.setItem("reply", JSON.stringify(scanned));
     location.replace(to("reply", origin));
   };
@@ -55,12 +55,14 @@ export function reply(origin, { left }) {
   const scanned = JSON.parse(sessionStorage.getItem("reply") ?? "null");
   if (!scanned) return location.replace(backTo(origin));
   const what = scanned.kind === "payment" ? "receipt" : "answer";
+  const onward = { ...origin, id: scanned.id ?? origin.id };
   const hasCode = scanned.reply.length > 0;
   return [
     heading(t(hasCode ? `code-${what}` : "payment"), backTo(origin)),
     scanned.was_known && note("care", "warning", t("code-known")),
     hasCode && [qrCode(scanned.reply, left), h("p", {}, t(`code-${what}-means`))],
-    h("button.main", { onclick: () => location.replace(backTo({ ...origin, id: scanned.id ?? origin.id })) }, t("next")),
+    scanned.asks && [h("p", {}, t("code-asks")), h("a.button.main", { href: to("scan", { only: 1, ...onward }) }, icon("scan"), t("code-question-next"))],
+    h(scanned.asks ? "button" : "button.main", { onclick: () => location.replace(backTo(onward)) }, t("next")),
   ];
 }
 
@@ -69,13 +71,14 @@ export function reply(origin, { left }) {
  * @param {Origin} origin
  * @param {Screen} screen
  */
-export function code({ id }, { left }) {
+export function code(origin, { left }) {
+  const { id } = origin;
   const [what, path] = id ? ["payment", `history/${encodeURIComponent(id)}/code`] : ["question", "wallet/code"];
   const place = h("div.stack");
-  const next = h("a.button.main", { href: to("scan", { only: 1, id }) }, icon("scan"), t(`code-${what}-next`));
+  const next = h("a.button.main", { href: to("scan", { only: 1, ...origin }) }, icon("scan"), t(`code-${what}-next`));
   call(path).then(
     ({ frames }) => show(place, qrCode(frames, left), h("p", {}, t(`code-${what}-means`)), next),
     (error) => show(place, note("bad", "warning", explain(error))),
   );
-  return [heading(t(`code-${what}`), backTo({ id })), place];
+  return [heading(t(`code-${what}`), backTo(origin)), place];
 }

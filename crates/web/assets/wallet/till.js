@@ -6,16 +6,16 @@ import { icon, note } from "../common/icons.js";
 import { picture } from "../common/qr.js";
 import { explain, money, t } from "../common/text.js";
 import { heading, ignoreDoubleTap, person, to } from "./parts.js";
-import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
+import { answerOn, claimOffer, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
+import { noteWaiting, servePayment, serveRequest, waitedWith, wasAnswered } from "./serving.js";
 import { oneAtATime, randomKey, state } from "./state.js";
-import { begin, finish, isLastAnswer, noteAnswer, noteName, noteRisky, noteWaiting, shownBefore, unfinished, waitedWith, wasAcceptedAlone } from "./unfinished.js";
 
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 /** @typedef {{key: string, amount?: string}} Request */
-/** @typedef {{id: string, amount: number, advice: string, withheld: boolean, can_flip: boolean}} Payment */
-/** @typedef {{id: string, amount: number, is_new: boolean, payment: Payment}} Arrival */
-/** @typedef {{payments: Payment[], paid: number, advice: ?string, arrivals: Arrival[]}} Sale */
+/** @typedef {{id: string, amount: number, advice: string, withheld: boolean, can_flip: boolean, served: ?object, counted_for: ?string, note: ?{request: ?string}}} Payment */
+/** @typedef {{id: string, amount: number, is_new: boolean, came_after_a_start: boolean, payment: Payment}} Arrival */
+/** @typedef {{payments: Payment[], paid: number, advice: ?string, arrivals: Arrival[], unchecked?: {id: string, amount: number}[]}} Sale */
 
 const MOST_POINTED_OUT = 3;
 
@@ -23,45 +23,10 @@ const MOST_POINTED_OUT = 3;
 const pathOf = ({ key }) => `requests/${encodeURIComponent(key)}`;
 
 /** @type {(request: Request) => Promise<Sale>} */
-export const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount=${Number(request.amount)}` : ""), { method: "PUT" });
+export const fetchSale = (request) => call(`${pathOf(request)}?will_serve=true${request.amount ? `&amount=${Number(request.amount)}` : ""}`, { method: "PUT" });
 
 /** @param {?(number | string)} amount */
-export function beginSale(amount) {
-  const key = randomKey();
-  begin(key, amount);
-  serve(key);
-  location.replace(to("till", { amount, key }));
-}
-
-/**
- * `isShared` says that another tab may finish it first, and `answer` is set once this one has.
- * @returns {?{key: string, shownBefore: string[], isShared: boolean, answer?: string}}
- */
-const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
-
-/**
- * Makes an unpaid or unfinished request this tab's current sale.
- * @param {string} key
- */
-function serve(key) {
-  if (currentSale()?.key === key) return;
-  sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: shownBefore(key), isShared: Boolean(unfinished(key)) }));
-}
-
-export const endSale = () => sessionStorage.removeItem("sale");
-
-/**
- * Whether another tab or the history has answered a sale, or this one has moved on to another customer. So it has if it showed one of
- * these payments before the sale began, which a node on an old disk cannot know.
- * @param {string} key
- * @param {Payment[]} payments
- */
-function isEarlier(key, payments) {
-  const current = currentSale();
-  if (current?.key !== key || payments.every(({ id }) => wasAcceptedAlone(id))) return true;
-  if (current.isShared && !unfinished(key) && !isLastAnswer(current.answer)) return true;
-  return payments.some(({ id }) => current.shownBefore.includes(id));
-}
+export const beginSale = (amount) => location.replace(to("till", { amount, key: randomKey() }));
 
 /** @param {AbortSignal} left */
 function returnUntil(left) {
@@ -78,12 +43,13 @@ export function till(request, { watch, left }) {
   const { key, amount } = request;
   if (!key) return beginSale(amount ?? null);
   // A served sale comes here if the node has lost its payment.
-  if (unfinished(key)) returnUntil(left);
+  if (!wasAnswered(key)) returnUntil(left);
   const [code, progress, others, copy] = [h("div.stack"), h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
   const showUnknown = () => show(progress, note("care", "unknown", t("advice-unknown")));
   /** @param {Arrival} arrival */
   const pointTo = (arrival) => {
-    const kind = !arrival.is_new ? "maybe-old" : amount && arrival.amount !== Number(amount) ? "other-amount" : "unnamed";
+    const isOtherAmount = arrival.is_new && amount && arrival.amount !== Number(amount);
+    const kind = isOtherAmount ? "other-amount" : whyUncounted(arrival);
     const isUndecided = !arrival.is_new && arrival.payment.advice === "wait";
     const words = t(`${isUndecided ? "undecided" : kind}-came`, { amount: money(arrival.amount) });
     return h("a.plain", { href: to("arrival", { amount, key, id: arrival.id }) }, note("care", "warning", words));
@@ -94,27 +60,43 @@ export function till(request, { watch, left }) {
   const refresh = oneAtATime(async () => {
     // A payment that is counted is not pointed out again, so a tab that nobody is looking at must not ask.
     if (document.hidden) return;
-    const { payments, paid, advice, arrivals } = await fetchSale(request);
+    const { payments, paid, advice, arrivals, unchecked = [] } = await fetchSale(request);
     const uncounted = advice ? [] : waitedWith(key).filter((id) => !payments.some((payment) => payment.id === id));
     const unlisted = uncounted.filter((id) => !arrivals.some((arrival) => arrival.id === id));
     const forgotten = await Promise.all(unlisted.map((id) => call(`history/${encodeURIComponent(id)}`).catch(() => null)));
     if (left.aborted) return;
     if (advice) return location.replace(to("sale", { amount, key }));
-    serve(key);
     for (const { id } of payments) noteWaiting(key, id);
-    const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id) || uncounted.includes(id));
-    show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo), forgotten.filter(Boolean).map(pointToForgotten));
-    const mayBePaid = uncounted.length > 0 || unseen.some((arrival) => !amount || arrival.amount === Number(amount));
+    const unseen = arrivals.filter(({ id, is_new: isNew, payment }) => isNew || !(payment.served || wasShown(id)) || uncounted.includes(id));
+    const { waits_for: waitsFor } = state.wallet ?? { waits_for: "" };
+    const unjudged = unchecked.filter(({ id }) => !wasShown(id) || uncounted.includes(id));
+    show(
+      others,
+      unjudged.slice(-MOST_POINTED_OUT).reverse().map(({ amount: cents }) => note("care", "wait", t("unchecked-came", { amount: money(cents) }))),
+      unjudged.length > 0 && waitsFor === "neighbours" && h("a.button", { href: to("code", { amount, key }) }, icon("code"), t("code-question-offer")),
+      unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo),
+      forgotten.filter(Boolean).map(pointToForgotten),
+    );
+    const mayBePaid = uncounted.length > 0 || [...unseen, ...unjudged].some((arrival) => !amount || arrival.amount === Number(amount));
     if (state.trouble) showUnknown();
     else if (paid > 0) show(progress, note("care", "wait", t("paid-in-part", { paid: money(paid), missing: money(Number(amount) - paid) })));
     else show(progress, !mayBePaid && note("plain", "wait", t("not-paid-yet")));
-    if (!code.querySelector(".qr")) await drawCode(code, copy, request);
+    if (code.querySelector(".qr")) return;
+    // A payment that comes in these seconds cannot be told from one that an old disk has forgotten.
+    if (waitsFor === "answers") show(code, note("plain", "wait", t("code-soon")));
+    else await drawCode(code, copy, request);
   }, left, showUnknown);
   watch(() => (state.trouble ? showUnknown() : refresh()));
   document.addEventListener("visibilitychange", refresh, { signal: left });
   const { address } = state.wallet ?? { address: "" };
   const scan = h("a.button", { href: to("scan", { only: 1, amount, key }) }, icon("scan"), t("code-scan-offer"));
   return [heading(t("request")), h("div.row.asking", {}, person(address), amount && h("p.total", {}, money(Number(amount)))), code, progress, others, scan, copy];
+}
+
+/** @param {Arrival} arrival */
+function whyUncounted(arrival) {
+  if (arrival.came_after_a_start) return "after-a-start";
+  return arrival.is_new ? "unnamed" : "maybe-old";
 }
 
 /**
@@ -124,7 +106,6 @@ export function till(request, { watch, left }) {
  */
 async function drawCode(code, copy, { key, amount }) {
   const { text, ...drawing } = await call(`request?${new URLSearchParams(amount ? { key, amount } : { key })}`);
-  noteName(key, new URLSearchParams(text.split("?")[1]).get("request"));
   show(code, picture(drawing, t("code")));
   const button = h("button", {}, icon("copy"), t("copy"));
   button.addEventListener("click", async () => {
@@ -141,11 +122,12 @@ async function drawCode(code, copy, { key, amount }) {
  */
 export function sale(request, screen) {
   const [live, offer] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld")];
-  if (unfinished(request.key)) {
-    serve(request.key);
-    returnUntil(screen.left);
-  }
-  const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, paid, advice }) => {
+  if (!wasAnswered(request.key)) returnUntil(screen.left);
+  const ask = async () => {
+    const now = await fetchSale(request);
+    return screen.left.aborted ? { ...now, earlier: null } : { ...now, ...(await serveRequest(request, now)) };
+  };
+  const refresh = follow(screen, live, ask, ({ payments, paid, advice, arrivals, earlier }) => {
     if (!advice) {
       location.replace(to("till", request));
       return false;
@@ -153,13 +135,14 @@ export function sale(request, screen) {
     const whole = advice === "refuse"
       ? { ...payments.at(-1), amount: payments.reduce((sum, { amount }) => sum + amount, 0) }
       : { ...(payments.filter((payment) => payment.advice !== "refuse").at(-1) ?? payments.at(-1)), amount: paid };
-    const isPast = advice !== "refuse" && isEarlier(request.key, payments);
+    const otherCustomers = arrivals.filter(({ payment }) => payment.note?.request === payments[0].counted_for);
     /** @param {Payment} payment */
     const title = (payment) => payments.length > 1 && h("h2.row.instalment", {}, h("span.grow", {}, money(payment.amount)), markOf(payment));
     show(
       live,
-      isPast ? earlierSale({ ...whole, advice }) : adviceBanner(advice, whole),
+      answerOn(whole, { advice, earlier }),
       doubts(otherAmount(request, whole.amount)),
+      otherCustomers.slice(-MOST_POINTED_OUT).map(({ id, amount }) => h("a.plain", { href: to("payment", { id }) }, note("care", "warning", t("paid-again-came", { amount: money(amount) })))),
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
     // If the node loses a sale that still waits, the till must point its payments out.
@@ -167,19 +150,10 @@ export function sale(request, screen) {
       if (advice === "wait") noteWaiting(request.key, id);
       else noteShown(id);
     }
-    if (!document.hidden && (isPast || advice === "accept" || advice === "risky")) {
-      if (!isPast) {
-        if (unfinished(request.key)) sessionStorage.setItem("sale", JSON.stringify({ ...currentSale(), answer: noteAnswer(request.key) }));
-        noteRisky(payments.map(({ id }) => id), advice === "risky");
-      }
-      finish(request.key);
-      returnHere(false);
-    }
+    if (advice === "accept" || advice === "risky") returnHere(false);
     claimOffer(offer, payments.find(({ withheld }) => withheld), refresh);
     return advice !== "accept" || payments.some((payment) => payment.can_flip);
   });
-  document.addEventListener("visibilitychange", refresh, { signal: screen.left });
-  addEventListener("storage", refresh, { signal: screen.left });
   return [heading(t("payment")), live, offer, h("a.button.main", { href: to("request") }, icon("code"), t("next-customer"))];
 }
 
@@ -194,17 +168,20 @@ export function arrival({ id, ...request }, screen) {
   ignoreDoubleTap(live);
   const count = () =>
     call(`${pathOf(request)}/answer`, { method: "PUT", body: { id } }).then(backToCode, (error) => show(complaint, note("bad", "warning", explain(error))));
-  follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { arrivals }) => {
-    const found = arrivals.find((other) => other.id === id);
-    if (!found) {
+  const ask = async () => {
+    const found = (await fetchSale(request)).arrivals.find((other) => other.id === id);
+    return found && !screen.left.aborted && { found, serving: await servePayment(found.payment, request.key) };
+  };
+  follow(screen, live, ask, (answer) => {
+    if (!answer) {
       backToCode();
       return false;
     }
-    const { payment, is_new: isNew } = found;
+    const { payment, is_new: isNew } = answer.found;
     show(
       live,
-      adviceBanner(payment.advice, payment),
-      doubts(t(isNew ? "check-unnamed" : "check-maybe-old"), otherAmount(request, payment.amount)),
+      answerOn(payment, answer.serving),
+      doubts(t(`check-${whyUncounted(answer.found)}`), otherAmount(request, payment.amount)),
       isNew && payment.advice !== "refuse" && h("button", { onclick: count }, t("count-it")),
       reasons(payment),
     );

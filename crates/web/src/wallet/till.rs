@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use kestrel_lattice::Amount;
 use kestrel_node::api::Problem;
-use kestrel_phone::OpenRequest;
+use kestrel_phone::{OpenRequest, Serving};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,6 +16,19 @@ use super::Wallet;
 #[into_params(parameter_in = Query)]
 pub struct Opening {
     /// The cents that are asked for. Without it, any one payment answers the request.
+    amount: Option<u64>,
+    /// Say so at the first call if you will call `PUT /v1/requests/{key}/served`. Until you do, the wallet's page can
+    /// finish the sale. Otherwise the page takes it that you have served it.
+    #[serde(default)]
+    will_serve: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[schema(as = RequestScreen)]
+pub struct Screen {
+    /// A random text of your own, of up to 128 bytes, that lasts as long as your screen does.
+    screen: String,
+    /// The cents that are asked for, as when the request was opened.
     amount: Option<u64>,
 }
 
@@ -31,7 +44,7 @@ pub struct Answer {
 /// Then show the code of `GET /v1/request` with the same key. A new payment that names it counts by itself.
 #[utoipa::path(put, path = "/v1/requests/{key}", operation_id = "open_request", params(Opening), responses(
     (status = 200, description = "It is open", body = OpenRequest),
-    (status = 422, description = "That is no amount"),
+    (status = 422, description = "That is no amount, or with `will_serve` the key has over 128 bytes"),
 ))]
 pub async fn open(
     State(wallet): State<Arc<Wallet>>,
@@ -39,7 +52,27 @@ pub async fn open(
     Query(opening): Query<Opening>,
 ) -> Result<Json<OpenRequest>, Problem> {
     let amount = opening.amount.map(Amount::try_from).transpose()?;
+    if opening.will_serve {
+        return Ok(Json(wallet.phone.open_sale(&key, amount).await?));
+    }
     Ok(Json(wallet.phone.open_request(key.as_bytes(), amount).await?))
+}
+
+/// Record that a screen is about to show a request's advice, so that "Hand it over" is said once
+///
+/// A repeat with the same `screen` gets the present advice. Any other is also told of the `earlier` answer.
+#[utoipa::path(put, path = "/v1/requests/{key}/served", operation_id = "serve_request", responses(
+    (status = 200, description = "As of now. An advice of `accept` or `risky` is on the disk", body = Serving),
+    (status = 422, description = "That is no amount, or `screen` is empty or too long"),
+    (status = 507, description = "The disk is full"),
+))]
+pub async fn served(
+    State(wallet): State<Arc<Wallet>>,
+    Path(key): Path<String>,
+    Json(Screen { screen, amount }): Json<Screen>,
+) -> Result<Json<Serving>, Problem> {
+    let amount = amount.map(Amount::try_from).transpose()?;
+    Ok(Json(wallet.phone.serve_request(key.as_bytes(), amount, screen.as_bytes()).await?))
 }
 
 /// Count a payment towards a request that it does not name, so that it answers no other

@@ -1,6 +1,6 @@
 //! The frames of a QR code, which any stranger can hold up to a camera.
 
-use kestrel_phone::code::{Content, Reading};
+use kestrel_phone::code::{Content, Question, Reading};
 use kestrel_wallet::{HeadReply, Keep, Receipt};
 
 use crate::input::Input;
@@ -38,6 +38,7 @@ fn contents() -> [Content; 4] {
     let (id, evidence) = (WORLD.fixture.network.open_id(WORLD.people[CHEAT].address()), super::light::longest_proof());
     let reply = HeadReply { is_caught_up: true, head: Some(id), evidence: evidence.clone(), checkpoints: Vec::new() };
     let note = kestrel_device::NoteMessage::Note(super::statements::signed_note(&mut Input(&[]), id).into());
+    let question = Question { challenge: 1, height: 2 };
     [
         Content::Payment {
             chain: None,
@@ -45,9 +46,9 @@ fn contents() -> [Content; 4] {
             keep: Keep { id, evidence },
             note: Some(note),
         },
-        Content::Receipt { receipt: Receipt::sign(&WORLD.people[CHEAT].key, id), note: None },
-        Content::HeadRequest { challenge: 1, height: 2 },
-        Content::HeadReply { challenge: 1, reply },
+        Content::Receipt { receipt: Receipt::sign(&WORLD.people[CHEAT].key, id), note: None, question: None },
+        Content::HeadRequest(question),
+        Content::HeadReply { challenge: 1, reply, question: Some(question) },
     ]
 }
 

@@ -72,6 +72,7 @@ code-question-means = Let another Kestrel phone scan this. Nothing is paid.
 code-question-next = Scan their answer
 code-answer = Answer
 code-answer-means = Their phone needs to catch up. Let them scan this. It is not a payment.
+code-asks = Your phone needs to catch up. When they have scanned this, scan their answer.
 problem-not-a-code = That is not a Kestrel payment or receipt.
 problem-code-damaged = That code is damaged. Ask them to show it again.
 problem-code-too-large = That is too much for a code. Both phones need Wi-Fi for it.
@@ -133,14 +134,19 @@ other-amount-came = { $amount } came in: not what you asked
 maybe-old-came = { $amount } came in, but it may be an old payment or someone else’s. Tap to check.
 undecided-came = { $amount } came in. Wait while this phone checks it.
 unnamed-came = { $amount } came in, but not by this code. Tap to check.
+unchecked-came = { $amount } came in. This phone must catch up before it can check it. Do not ask for it again.
+after-a-start-came = { $amount } came in just after this phone started. Tap to check.
+paid-again-came = Someone else has also paid { $amount } by this code. Tap to see it.
+code-soon = Your code comes once this phone has caught up. That usually takes a few seconds.
 paid-in-part = { $paid } paid so far. { $missing } is still to come.
 count-it = It is this customer’s
 unfinished-sale = Unfinished sale
 see-sale = Go to the sale
 once-risky-sale = No longer risky
-once-risky-sale-means = This is not a new payment. Hand over goods for it only if you have not done so yet.
 earlier-sale = Earlier sale
-earlier-sale-means = This is not a new payment. Do not hand over goods for it again.
+served-accept = “Hand it over” has been shown for this already ({ $time }). Hand over goods only if you have not done so yet.
+served-risky = “Risky” has been shown for this already ({ $time }). Hand over goods only if you have not done so yet.
+served-maybe = This is not a new payment. Hand over goods for it only if you have not done so yet.
 next-customer = Next customer
 limit = Your limit
 limit-is = Your limit: { $limit }
@@ -192,6 +198,7 @@ check-lost = That includes { $lost } that you lost
 check-other-amount = You asked for { $asked }
 check-maybe-old = You may have handed over goods for this already. Look for its mark on the customer’s phone.
 check-unnamed = It was not paid by this code. Look for its mark on the customer’s phone.
+check-after-a-start = It came just after this phone started, so the phone cannot tell it from an old payment. Look for its mark and its time on the customer’s phone.
 
 ## One payment
 

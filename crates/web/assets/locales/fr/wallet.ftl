@@ -72,6 +72,7 @@ code-question-means = Laissez un autre téléphone Kestrel scanner ceci. Rien n�
 code-question-next = Scanner leur réponse
 code-answer = Réponse
 code-answer-means = Leur téléphone doit se mettre à jour. Laissez-les scanner ceci. Ce n’est pas un paiement.
+code-asks = Votre téléphone doit se mettre à jour. Quand ils auront scanné ceci, scannez leur réponse.
 problem-not-a-code = Ce n’est ni un paiement ni un reçu Kestrel.
 problem-code-damaged = Ce code est abîmé. Demandez qu’on le montre à nouveau.
 problem-code-too-large = C’est trop pour un code. Les deux téléphones ont besoin du Wi-Fi.
@@ -133,14 +134,19 @@ other-amount-came = { $amount } reçus : ce n’est pas ce que vous avez demand
 maybe-old-came = { $amount } reçus, mais c’est peut-être un ancien paiement ou celui d’un autre. Touchez pour vérifier.
 undecided-came = { $amount } reçus. Attendez que ce téléphone vérifie.
 unnamed-came = { $amount } reçus, mais pas par ce code. Touchez pour vérifier.
+unchecked-came = { $amount } reçus. Ce téléphone doit se mettre à jour avant de pouvoir vérifier. Ne les redemandez pas.
+after-a-start-came = { $amount } reçus juste après le démarrage de ce téléphone. Touchez pour vérifier.
+paid-again-came = Quelqu’un d’autre a aussi payé { $amount } par ce code. Touchez pour voir.
+code-soon = Votre code apparaîtra quand ce téléphone sera à jour. Cela prend en général quelques secondes.
 paid-in-part = { $paid } payés jusqu’ici. Il reste { $missing }.
 count-it = C’est celui de ce client
 unfinished-sale = Vente inachevée
 see-sale = Voir la vente
 once-risky-sale = N’est plus risqué
-once-risky-sale-means = Ce n’est pas un nouveau paiement. Remettez la marchandise seulement si vous ne l’avez pas encore fait.
 earlier-sale = Vente précédente
-earlier-sale-means = Ce n’est pas un nouveau paiement. Ne remettez pas de nouveau la marchandise.
+served-accept = « Remettez la marchandise » a déjà été affiché pour ceci ({ $time }). Remettez-la seulement si vous ne l’avez pas encore fait.
+served-risky = « Risqué » a déjà été affiché pour ceci ({ $time }). Remettez la marchandise seulement si vous ne l’avez pas encore fait.
+served-maybe = Ce n’est pas un nouveau paiement. Remettez la marchandise seulement si vous ne l’avez pas encore fait.
 next-customer = Client suivant
 limit = Votre limite
 limit-is = Votre limite : { $limit }
@@ -192,6 +198,7 @@ check-lost = Dont { $lost } que vous avez perdus
 check-other-amount = Vous avez demandé { $asked }
 check-maybe-old = Vous avez peut-être déjà remis la marchandise pour ceci. Cherchez sa marque sur le téléphone du client.
 check-unnamed = Ce n’a pas été payé par ce code. Cherchez sa marque sur le téléphone du client.
+check-after-a-start = Il est arrivé juste après le démarrage de ce téléphone, qui ne peut donc pas le distinguer d’un ancien paiement. Cherchez sa marque et son heure sur le téléphone du client.
 
 ## One payment
 
