@@ -55,6 +55,38 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(other, ".proposals .note.good", "All are paid");
   });
 
+  test("an approved round outlasts its approver's page, and shows its progress", async (t) => {
+    const office = await withTwins(t);
+    const [other, { desk }] = [await nameStaff(office), office];
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await click(other, "Check it first");
+    const approved = other.waitForResponse((response) => /\/v1\/grants\?/.test(response.url()));
+    await click(other, /^Approve$/);
+    await approved;
+    await other.close();
+    await click(desk, "Staff");
+    await sees(desk, ".job", /May.*Approved by .?B.*Signed: .?1.? of .?1.*Carried out/s);
+    assert.equal((await office.agency.call("console")).money.reserve, 98_000);
+  });
+
+  test("the second of two approvers is told who was first", async (t) => {
+    const office = await withTwins(t);
+    const [other, { desk }] = [await nameStaff(office), office];
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await click(other, "Check it first");
+    // The same approval reaches the node twice, and the page gets the answer to the later one.
+    await other.route(/\/v1\/grants\?/, async (route) => {
+      await route.fetch();
+      await route.continue();
+    });
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note", /B.? has already approved it/);
+    assert.doesNotMatch(await other.locator("main").innerText(), /interrupted/);
+    assert.equal((await office.agency.call("console")).money.reserve, 98_000);
+  });
+
   test("a clerk is told that second details are not kept, and Reports shows what a round paid", async (t) => {
     const office = await withTwins(t);
     const { desk } = office;

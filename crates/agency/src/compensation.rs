@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::debts::{Debt, Debts, forfeit_name, reimbursement_name};
 use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose};
 use kestrel_wallet::succession::{Stop, StoppedPhones};
+use serde::{Deserialize, Serialize};
 
 use crate::{Caps, Forfeit, sum};
 
@@ -152,6 +153,7 @@ impl Plan {
 }
 
 /// What is left to pay of a plan that a person has approved, in cents by payee and purpose. It bounds each later plan of that run.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Mandate(BTreeMap<(Address, Option<Purpose>), u64>);
 
 impl Mandate {
@@ -165,6 +167,21 @@ impl Mandate {
             }
         }
         Self(left)
+    }
+
+    /// Leaves only those of a later plan's payments that it covers, once the agency's blocks `from` this one on are taken off it.
+    /// The chain is the record of those, so this holds after a restart too.
+    pub fn restrict(mut self, plan: &mut Plan, lattice: &Lattice<impl BlockStore>, from: u32) {
+        let agency = lattice.account(&lattice.network().agency_address());
+        for at in agency.into_iter().flat_map(|agency| lattice.winners(agency).iter_from(from)) {
+            let body = lattice.block(at).body;
+            if let Body::Send { to, amount, .. } = body
+                && let Some(left) = self.0.get_mut(&(to, body.purpose()))
+            {
+                *left = left.saturating_sub(amount.cents());
+            }
+        }
+        plan.payments.retain(|payment| self.spend(std::slice::from_ref(payment)));
     }
 
     /// Takes these payments off it. Returns false if it does not cover them all.

@@ -213,9 +213,9 @@ fn only_an_approval_that_was_carried_out_bars_a_restore() {
     let [one, other] = ["A", "B"].map(|name| Member { name: name.into(), role: Role::Approver });
     let (mut books, call) = (node.books(), Call { method: "POST".into(), target: "/v1/mints".into() });
     let id = books.propose(&one, &call, (b"{}", None), "", 0).unwrap();
-    books.approve(&other, id, &call, 1).unwrap();
-    books.record_failure(&other, Some(id), &call, 1).unwrap();
+    books.approve(&other, id, &call, None, 1).unwrap();
+    books.fail_job(id, &Default::default(), 1).unwrap();
     assert!(may_restore());
-    books.approve(&other, id, &call, 2).unwrap();
+    books.approve(&other, id, &call, None, 2).unwrap();
     assert!(!may_restore());
 }

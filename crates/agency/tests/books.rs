@@ -220,10 +220,10 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
         ["/v1/mints", "/v1/closings"].map(|target| Call { method: "POST".into(), target: target.into() });
     let id = books.propose(&a, &mint, (b"{}", None), "", 0).unwrap();
     assert_eq!(books.propose(&b, &mint, (b"{}", None), "", 0).unwrap(), id);
-    assert_eq!([&a, &c].map(|who| refusal(books.approve(who, id, &mint, 0))), ["second-person"; 2]);
-    assert_eq!(refusal(books.approve(&b, id, &close, 0)), "not-waiting");
-    assert_eq!(books.approve(&b, id, &mint, 0).unwrap().0, b"{}");
-    assert_eq!(refusal(books.approve(&b, id, &mint, 0)), "not-waiting");
+    assert_eq!([&a, &c].map(|who| refusal(books.approve(who, id, &mint, None, 0))), ["second-person"; 2]);
+    assert_eq!(refusal(books.approve(&b, id, &close, None, 0)), "not-waiting");
+    assert_eq!(books.approve(&b, id, &mint, None, 0).unwrap().body, b"{}");
+    assert_eq!(refusal(books.approve(&b, id, &mint, None, 0)), "not-waiting");
     let log = Vec::from_iter(books.log(9).unwrap().into_iter().map(|line| line.who + &line.action));
     assert_eq!(log, ["Bapproved", "Aprepared"]);
 
@@ -231,7 +231,7 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
         books.change_staff(&[change("C", Role::Officer)], false).unwrap();
         let id = books.propose(&c, &close, (b"{}", None), "", 0).unwrap();
         books.change_staff(&[change("c", role)], false).unwrap();
-        assert_eq!(books.approve(&b, id, &close, 0).is_ok(), role == Role::Officer);
+        assert_eq!(books.approve(&b, id, &close, None, 0).is_ok(), role == Role::Officer);
     }
 }
 

@@ -93,6 +93,7 @@ impl Books {
         if !has_rows(draft.path())? && are_sound() && has_rows(&path)? {
             return Err(Error::Refused("empty-backup", "that backup is empty, and the books are not: choose another"));
         }
+        Self::open(draft.path())?.fail_restored_jobs(time)?;
         files::install(draft, &path, time)
     }
 

@@ -12,7 +12,8 @@ impl Books {
     pub fn lost_phones(&self) -> Result<BTreeSet<Address>> {
         let _reading = self.one_moment()?;
         let query = "SELECT summary ->> 'account' FROM proposals
-                     WHERE state = 'waiting' AND (target = '/v1/closings' OR target GLOB '/v1/closings[?]*')
+                     WHERE (state = 'waiting' OR id IN (SELECT proposal FROM jobs WHERE state = 'running'))
+                     AND (target = '/v1/closings' OR target GLOB '/v1/closings[?]*')
                      AND json_type(summary, '$.account') = 'text'";
         let proposed = self.list(query, [], |row| row.get::<_, String>(0))?;
         // A proposal is not checked until it is approved, so its address may be mistyped.

@@ -17,6 +17,7 @@
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
 //! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
+//! | `jobs` | what has been approved, until the node has carried it out |
 //! | `files` | putting new books in the place of others, safely |
 //! | `backup`, `sealing` | copies and lists that only the agency's key opens |
 
@@ -30,6 +31,7 @@ mod grants_file;
 mod heirs;
 mod households;
 mod index;
+mod jobs;
 mod kiosks;
 mod likeness;
 mod lost_phones;
@@ -59,6 +61,7 @@ pub use self::details::{Correction, Details};
 pub use self::files::remove_drafts;
 pub use self::grants_file::{GrantScale, Place};
 pub use self::households::{Doubtful, Household, Replacement, Status, Tally};
+pub use self::jobs::{JobOrder, JobReport, JobState};
 pub use self::kiosks::Kiosk;
 pub use self::overpayments::GrantForSend;
 pub use self::proposals::{Call, LogLine, Proposal};
@@ -82,6 +85,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/8-approvals.sql"),
     include_str!("schema/9-held-sums.sql"),
     include_str!("schema/10-heirs.sql"),
+    include_str!("schema/11-jobs.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;

@@ -4,7 +4,7 @@ use rusqlite::{OptionalExtension, params};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Books, Error, Member, Result, Role};
+use super::{Books, Error, JobOrder, Member, Result, Role, jobs};
 use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_WAITING: usize = 200;
@@ -100,29 +100,37 @@ impl Books {
         self.db.query_row(query, params![id, is_shown], |row| row.get(0)).optional()?.ok_or(GONE)
     }
 
-    /// Uses a proposal up, and returns its body and its digest, if `who` may approve it and it is for this very call.
-    pub fn approve(&mut self, who: &Member, id: u32, call: &Call, time: u64) -> Result<(Vec<u8>, String)> {
+    /// Makes a proposal a running job, if `who` may approve it and it is for this very call. It may pay what she was `shown`,
+    /// or else what it was prepared for.
+    pub fn approve(
+        &mut self,
+        who: &Member,
+        id: u32,
+        call: &Call,
+        shown: Option<String>,
+        time: u64,
+    ) -> Result<JobOrder> {
         self.check_integrity("proposals")?;
         let db = self.db.transaction()?;
         let update =
             "UPDATE proposals SET state = 'approved' WHERE id = ? AND state = 'waiting' AND method = ? AND target = ?
                       RETURNING prepared_by, body, shown";
         let row = db.query_row(update, params![id, call.method, call.target], |row| <(String, _, _)>::try_from(row));
-        let (prepared_by, body, shown) = row.optional()?.ok_or(GONE)?;
+        let (prepared_by, body, prepared_for) = row.optional()?.ok_or(GONE)?;
         if who.role < Role::Approver || prepared_by == who.name {
             return Err(Error::Refused("second-person", "an approver who did not prepare it must approve it"));
         }
         log(&db, (who, time), "approved", call, Some(id))?;
+        let (approved_by, shown) = (who.name.clone(), shown.unwrap_or(prepared_for));
+        let order = JobOrder { call: call.clone(), body, approved_by, shown, mandate: None };
+        jobs::start(&db, id, &order, time)?;
         db.commit()?;
-        Ok((body, shown))
+        Ok(order)
     }
 
-    /// Records that a call was refused. If it was a proposal, that waits again.
-    pub fn record_failure(&mut self, who: &Member, proposal: Option<u32>, call: &Call, time: u64) -> Result<()> {
-        let db = self.db.transaction()?;
-        db.execute("UPDATE proposals SET state = 'waiting' WHERE id = ? AND state = 'approved'", [proposal])?;
-        log(&db, (who, time), "failed", call, proposal)?;
-        Ok(db.commit()?)
+    /// Records that a call which needs only one person was refused.
+    pub fn record_failure(&self, who: &Member, call: &Call, time: u64) -> Result<()> {
+        log(&self.db, (who, time), "failed", call, None)
     }
 
     /// Ends a proposal without making its call.

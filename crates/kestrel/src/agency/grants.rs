@@ -151,7 +151,7 @@ fn follow(answer: Response) -> Result<u64> {
         ensure!(progress["problem"].is_null(), "{}", text(&progress["problem"]["detail"]));
         if progress["done"] == true {
             if number(&progress["held"]) > 0 {
-                let why = "their phones were reported lost meanwhile. Run the same command again to see which";
+                let why = "they came to be held back meanwhile. Run the same command again to see which";
                 bars.suspend(|| println!("{} rows were left out, since {why}.", progress["held"]));
             }
             return Ok(due);

@@ -134,25 +134,51 @@ function faultList(faults, round, outcome) {
   return form;
 }
 
-export async function pay(start, outcome) {
-  const bar = (name, value, max) => field(t(`progress-${name}`, { done: value, due: max }), h("progress", { value, max }));
-  show(outcome, h("progress"));
+/**
+ * @param {{due?: number, signed: number, unsaved: number}} progress
+ * @returns {Element[]}
+ */
+export function progressBars({ due, signed, unsaved }) {
+  const bar = (name, value) => field(t(`progress-${name}`, { done: value, due }), h("progress", { value, max: due }));
+  return [bar("signed", signed), bar("saved", Math.max(0, signed - unsaved))];
+}
+
+/**
+ * Shows the lines of an answer as they come.
+ * @param {Response} response
+ * @param {Element} outcome
+ * @param {string} ifCutOff The name of the text to show if they end early.
+ */
+export async function follow(response, outcome, ifCutOff) {
   let last = {};
   try {
-    const reader = (await start()).body.pipeThrough(new TextDecoderStream()).getReader();
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let rest = "", read; !(read = await reader.read()).done; ) {
       const lines = (rest + read.value).split("\n");
       rest = lines.pop();
       if (!lines.length) continue;
       last = JSON.parse(lines.at(-1));
-      show(outcome, bar("signed", last.signed, last.due), bar("saved", Math.max(0, last.signed - last.unsaved), last.due));
+      if (last.due !== undefined) show(outcome, progressBars(last));
     }
-  } catch (error) {
-    if (["proposed", "plan-changed"].includes(error.code)) return show(outcome, failure(error));
-    last.problem = error;
+  } catch {
+    // The last line says how far it has got.
   }
   if (last.done && last.held) return outcome.append(note("care", "warning", t("left-out-meanwhile", { count: count(last.held) })));
   if (last.done) return outcome.append(note("good", "yes", t("all-paid")));
-  const why = last.problem?.status ? `${explain({ ...last.problem, message: last.problem.message ?? last.problem.detail })} ` : "";
-  outcome.append(note("bad", "warning", why + t("interrupted")));
+  if (!last.problem) return outcome.append(note("care", "warning", t(ifCutOff)));
+  outcome.append(note("bad", "warning", `${explain({ ...last.problem, message: last.problem.detail })} ${t("interrupted")}`));
+}
+
+/**
+ * @param {() => Promise<Response>} start
+ * @param {Element} outcome
+ */
+async function pay(start, outcome) {
+  show(outcome, h("progress"));
+  try {
+    await follow(await start(), outcome, "interrupted");
+  } catch (error) {
+    // A refusal has paid nothing. With no answer at all, some of it may have been paid.
+    show(outcome, error.status ? failure(error) : note("bad", "warning", t("interrupted")));
+  }
 }

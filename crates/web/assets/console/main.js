@@ -66,6 +66,7 @@ async function refresh() {
       notices,
       offer,
       state.session?.member && state.session.waiting > 0 && h("a.plain", { href: "#/staff" }, note("care", "wait", t("notice-proposals", { count: state.session.waiting }))),
+      state.session?.member && state.session.running > 0 && h("a.plain", { href: "#/staff" }, note("care", "wait", t("notice-jobs", { count: state.session.running }))),
       halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),
       money && !confirmed && note("care", "wait", t("notice-unconfirmed", { number: checkpoint })),

@@ -5,9 +5,9 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
 import { payeeTable } from "./cash.js";
-import { planSummary } from "./compensation.js";
+import { heldTable, planSummary } from "./compensation.js";
 import { contestSummary } from "./contests.js";
-import { pay, summary as fileSummary } from "./grants.js";
+import { follow, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
 import { mintedNote, offerAnyway } from "./mint.js";
 import { attempt, card, save, state } from "./parts.js";
@@ -55,11 +55,11 @@ function section(proposal, outcome) {
   const { id, time, prepared_by: by, method, target } = proposal;
   const [{ name, role }, subject, review] = [state.session.member, subjectOf(target), h("div.stack")];
   const [path, options] = [target.slice("/v1/".length), { method, headers: { "Kestrel-Proposal": id } }];
-  const approve = attempt(outcome, async () => {
+  const approve = attempt(outcome, () => unlessApproved(id, async () => {
     if (subject === "grants") {
-      const progress = h("div.stack");
+      const progress = h("div.stack", {}, h("progress"));
       show(outcome, progress);
-      await pay(() => request(path, options), progress);
+      await follow(await request(path, options), progress, "approved-no-answer");
       return progress;
     }
     if (subject === "mints") return approveMint(proposal, () => call(path, options), outcome);
@@ -67,12 +67,13 @@ function section(proposal, outcome) {
     if (subject === "recalls") return note("good", "yes", t("recalled", { count: count(answer.accounts.length), amount: money(answer.cents) }));
     if (subject === "contests") return contestSummary(answer);
     if (answer.saved === false) return note("care", "warning", t("approved-unsaved"));
+    if (answer.held?.length) return [note("care", "warning", t("others-paid")), heldTable(answer.held)];
     return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", subject === "closings" ? t(`closing-${answer.state}`) : t("approved"));
-  });
+  }));
   const approveButton = role === "approver" && name !== by && h("button.main", { onclick: approve }, t("approve-it"));
   // What these would pay is not in the proposal, so the approver sees a dry run first.
   const needsDryRun = ["contests", "grants", "compensation", "cash-outs"].includes(subject);
-  const dryRun = attempt(review, async () => {
+  const dryRun = attempt(review, () => unlessApproved(id, async () => {
     show(review, h("progress"));
     const plan = await (await request(path.replace(subject, `${subject}/check`), options)).json();
     if (subject === "contests") return [contestSummary(plan), approveButton];
@@ -80,7 +81,7 @@ function section(proposal, outcome) {
     if (plan.stalls) return [payeeTable(plan.stalls), approveButton];
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
     return [h("b", {}, sums), plan.due ? fileSummary(plan) : planSummary(plan), approveButton];
-  });
+  }));
   const fileButton = subject === "grants" && h("button", { onclick: attempt(outcome, () => save(`proposal-${id}.csv`, `proposals/${id}`, {}, outcome)) }, t("proposal-file"));
   const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));
   return h("section.stack.branch.proposal", {},
@@ -90,6 +91,26 @@ function section(proposal, outcome) {
     h("div.row.choices", {}, needsDryRun ? h("button", { onclick: dryRun }, t("check")) : approveButton, fileButton, role !== "viewer" && h("button", { onclick: decline }, t("decline"))),
     review,
   );
+}
+
+/**
+ * Does `work`, or says that the proposal is approved already. A colleague may have clicked first, or the answer may have been lost.
+ * @param {number} id
+ * @param {() => Promise<unknown>} work
+ * @returns {Promise<unknown>}
+ */
+async function unlessApproved(id, work) {
+  try {
+    return await work();
+  } catch (/** @type {any} */ error) {
+    if (error.code === "goes-on") return note("care", "wait", t("job-running"));
+    if (error.status && error.code !== "not-waiting") throw error;
+    const staff = await call("staff").catch(() => null);
+    if (!staff && !error.status) return note("care", "warning", t("approved-no-answer"));
+    const job = staff?.approved.find((/** @type {{proposal: number}} */ { proposal }) => proposal === id);
+    if (!job || job.state === "failed") throw error;
+    return note("plain", "yes", t("approved-already", { name: job.approved_by }));
+  }
 }
 
 /**

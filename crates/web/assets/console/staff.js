@@ -4,6 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { t, when } from "../common/text.js";
+import { jobsCard } from "./jobs.js";
 import { attempt, card, field, save, state, table, today } from "./parts.js";
 import { callName, proposalsCard } from "./proposals.js";
 
@@ -42,17 +43,20 @@ export function staff(_parts, watch) {
   if (!state.session.needed) return firstStaff();
   const [people, log, saving] = [h("div.stack"), h("div.stack"), h("div.stack", { role: "status" })];
   const [waiting, showProposals] = proposalsCard();
+  const [approved, showJobs] = jobsCard();
   /** @param {LogLine} line */
   const logRow = ({ time, who, action, call, proposal }) => [when(time), h("bdi", {}, who), t(`log-${action}`), [callName(call), proposal && ` #${proposal}`]];
   watch(async () => {
     const answer = await call("staff");
     showProposals(answer.proposals);
+    showJobs(answer.approved);
     show(people, table(["name", "role"], answer.people.map((/** @type {Member} */ { name, role }) => [h("bdi", {}, name), t(`staff-${role}`)])));
     show(log, table(["date", "name", "action", "what"], answer.log.map(logRow)));
   });
   const onclick = attempt(saving, () => save(`log-${today()}.csv`, "export/log.csv", {}, saving));
   return [
     waiting,
+    approved,
     h("div.pair", {}, card("people", t("tab-staff"), people, changeForm()), card("log", t("log"), log, h("button", { onclick }, icon("in"), t("log-save")), saving)),
   ];
 }

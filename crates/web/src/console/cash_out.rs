@@ -16,7 +16,7 @@ use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
 use kestrel_agency::cash_out::{BankFiles, Batch, CashBook, DoubtfulSum, Payout, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
-use kestrel_lattice::{Address, BlockStore, Lattice};
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
@@ -26,6 +26,7 @@ use utoipa::ToSchema;
 
 use self::lost_batch::LostBatch;
 use super::exports::{CSV, may_export};
+use super::jobs::Job;
 use super::overpayments::Overpayments;
 use super::{Console, SLICE, now, refuse, shown};
 
@@ -123,6 +124,9 @@ pub(super) struct BankFileRequest {
     copy: bool,
 }
 
+/// What an approved request retires: by each payment and the agency's receive, a digest of its sum, its bank account and its hold.
+type Mandate = BTreeMap<(BlockId, u32), String>;
+
 /// What is owed, by whom it can be paid.
 struct Owed {
     /// In the order in which the agency claimed them.
@@ -212,6 +216,7 @@ pub(super) async fn check(
 pub(super) async fn retire(
     State(console): State<Arc<Console>>,
     headers: HeaderMap,
+    job: Job,
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
     if let Some(number) = wanted.copy_of {
@@ -219,8 +224,18 @@ pub(super) async fn retire(
         return list(State(console)).await;
     }
     let owed = console.owed_now().await?;
-    let (batch, redemptions) = owed.unchanged(&wanted)?;
-    shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
+    let (batch, redemptions) = match job.mandate()? {
+        Some(mandate) => owed.rest_of(wanted, &mandate)?,
+        None => {
+            let (batch, redemptions) = owed.unchanged(&wanted)?;
+            shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
+            job.save_mandate(&console, &Mandate::from_iter(redemptions.iter().map(|it| owed.terms(it)))).await?;
+            (batch, redemptions)
+        }
+    };
+    if redemptions.is_empty() {
+        return list(State(console)).await;
+    }
     if let Some(&sum) = owed.doubtful_sum(&redemptions[0]) {
         console.office.books(move |books, _| books.decide_sum(&sum, batch.settled)).await?;
         return list(State(console)).await;
@@ -373,6 +388,27 @@ impl Owed {
             return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
         }
         Ok((batch, redemptions))
+    }
+
+    /// Its entry in a [`Mandate`].
+    fn terms(&self, redemption: &Redemption) -> ((BlockId, u32), String) {
+        let bank = self.households.get(&redemption.send.account).map(|household| &household.details.bank);
+        ((redemption.send, redemption.received), shown::digest([(redemption.amount, bank, self.held(redemption))]))
+    }
+
+    /// What an approved request that was cut short has yet to retire.
+    fn rest_of(&self, wanted: NextBatch, mandate: &Mandate) -> Result<(NextBatch, Vec<Redemption>), Problem> {
+        let (mut rest, mut cents) = (Vec::new(), 0u64);
+        for redemption in &self.redemptions {
+            let (key, terms) = self.terms(redemption);
+            let Some(approved) = mandate.get(&key) else { continue };
+            if *approved != terms {
+                return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
+            }
+            rest.push(*redemption);
+            cents = cents.saturating_add(redemption.amount.cents());
+        }
+        Ok((NextBatch { cents, ..wanted }, rest))
     }
 
     /// What a request would retire now.

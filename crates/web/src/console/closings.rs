@@ -14,6 +14,7 @@ use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::jobs::Job;
 use super::{Console, has_ever_caught_up, has_history, refuse};
 
 const MOST_LISTED: usize = 100;
@@ -66,17 +67,23 @@ pub(super) struct Closings {
 ))]
 pub(super) async fn close(
     State(console): State<Arc<Console>>,
+    job: Job,
     Json(request): Json<ClosingRequest>,
 ) -> Result<Json<Closing>, Problem> {
     console.require_agency()?;
     let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
     // Damaged books must not keep a stolen phone open. Sound ones must not take this closing for one from before an upgrade.
     _ = console.record_closings().await;
-    let ordered = console.handle.with(move |device| {
-        has_ever_caught_up(device)?;
-        device.order_closing(account, heir, terms(None)).map_err(problem)
-    });
-    ordered.await??;
+    // An approved order is given once, since a second approval may have corrected its heir before a restart.
+    let latest = console.handle.with(move |device| has_ever_caught_up(device).map(|()| device.closing_terms(&account)));
+    let latest = latest.await??;
+    let before = job.mandate::<Option<ClosingTerms>>()?;
+    if before.is_none() {
+        job.save_mandate(&console, &latest).await?;
+    }
+    if before.is_none_or(|before| before == latest) {
+        console.handle.with(move |device| device.order_closing(account, heir, terms(None))).await?.map_err(problem)?;
+    }
     if let Some(is_same) = request.same_household {
         console.say_same_household(account, heir, is_same).await?;
     }

@@ -10,13 +10,16 @@ use axum::response::IntoResponse;
 use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Caps, sure_reserve};
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Verdict};
+use kestrel_node::Device;
 use kestrel_node::api::{Problem, await_witness};
+use kestrel_store::Folder;
 use kestrel_wallet::Refusal;
 use kestrel_wallet::succession::{Stop, StoppedPhones};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::exports::may_export;
+use super::jobs::Job;
 use super::{Console, SLICE, refuse};
 
 const MOST_LISTED: usize = 100;
@@ -171,7 +174,7 @@ pub(super) async fn check(
 
 /// Repay the debts of the accounts that have been closed to the agency, and pay out forfeits
 ///
-/// Hanging up stops it. Calling again pays only the rest.
+/// Hanging up stops it, unless it is an approval. Calling again pays only the rest.
 #[utoipa::path(post, path = "/v1/compensation", operation_id = "pay_compensation", responses(
     (status = 200, description = "Nothing more is payable", body = Compensated),
     (status = 403, description = "This is not the agency's node"),
@@ -181,51 +184,89 @@ pub(super) async fn check(
 pub(super) async fn pay(
     State(console): State<Arc<Console>>,
     headers: axum::http::HeaderMap,
+    job: Job,
     Json(terms): Json<CompensationTerms>,
 ) -> Result<Json<Compensated>, Problem> {
     console.require_agency()?;
-    let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
+    let run = Arc::new(Run { terms: terms.parse()?, caps: caps(&console).await? });
     let _paying = console.paying.lock().await;
-    let mut mandate = None;
-    let held = loop {
-        // An old disk does not know what stalls are owed, so the wallet must be ready before that is read.
+    let mut shown = job.mandate::<Shown>()?;
+    if shown.is_none() {
+        let is_bound = headers.contains_key(super::shown::HEADER);
+        let first = run.turn(&console, None, move |device, plan, held| {
+            super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
+            require_progress(&plan, &held)?;
+            let lattice = device.lattice();
+            let from = lattice.account(&lattice.network().agency_address()).map_or(0, |it| lattice.winners(it).len());
+            Ok(Shown { mandate: Mandate::of(&plan), from, payments: plan.payments.len() })
+        });
+        let first = first.await?;
+        job.save_mandate(&console, &first).await?;
+        shown = if is_bound { Some(first) } else { None };
+    }
+    let (due, mut payments) = (shown.as_ref().map_or(0, |shown| shown.payments), 0);
+    loop {
+        let saved = console.handle.saved();
+        let turn = run.turn(&console, shown.clone(), |device, mut plan, held| {
+            let left = plan.payments.drain(BATCH.min(plan.payments.len())..).count();
+            Ok((device.pay_for_others(plan.payments)?, left, held, device.unsaved()))
+        });
+        let (issued, left, held, unsaved) = turn.await?;
+        job.report(due, due.saturating_sub(left), held.len(), unsaved);
+        let Some(last) = issued.last else {
+            return Ok(Json(Compensated { payments, held: HeldPayee::list(held), saved: unsaved == 0 }));
+        };
+        payments += issued.signed;
+        await_witness(saved, last).await;
+    }
+}
+
+struct Run {
+    terms: Terms,
+    caps: Caps,
+}
+
+/// The plan that a person has seen. It bounds each later plan of her run.
+#[derive(Clone, Serialize, Deserialize)]
+struct Shown {
+    mandate: Mandate,
+    /// The length of the agency's chain then.
+    from: u32,
+    payments: usize,
+}
+
+impl Run {
+    /// Plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk. If the budget and
+    /// the reserve cover the plan, `work` gets it in the same turn.
+    async fn turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        console: &Console,
+        shown: Option<Shown>,
+        work: impl FnOnce(&mut Device<Folder>, Plan, Held) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
         console.handle.with(|device| super::programmes::record(device).map(drop)).await??;
         console.share_current_register().await?;
         console.reserve().await?;
-        // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
-        let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
+        let run = self.clone();
         let turn = console.handle.with(move |device| {
             may_export(device)?;
             let (stopped, balance) = (device.stopped_phones()?, device.spendable());
-            let (mut plan, held) = plan(device.agency_record()?.lattice, &run.1, &run.0, &stopped)?;
-            if payments == 0 {
-                super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
-                mandate = headers.contains_key(super::shown::HEADER).then(|| Mandate::of(&plan));
-                require_progress(&plan, &held)?;
+            let lattice = device.agency_record()?.lattice;
+            let (mut plan, held) = plan(lattice, &run.caps, &run.terms, &stopped)?;
+            if let Some(Shown { mandate, from, .. }) = shown {
+                mandate.restrict(&mut plan, lattice, from);
             }
-            // Running out half way would favour whoever comes first.
-            if plan.is_over_budget() {
+            if plan.is_over_budget() && !plan.payments.is_empty() {
                 return Err(refuse("that would take compensation past its budget", "over-budget"));
             }
+            // Running out half way would favour whoever comes first.
             if plan.total() > balance {
                 return Err(Refusal::TooLittle { balance }.into());
             }
-            plan.payments.truncate(BATCH);
-            if let Some(mandate) = &mut mandate {
-                let is_covered = mandate.spend(&plan.payments);
-                if !is_covered {
-                    return Err(super::shown::changed());
-                }
-            }
-            Ok((device.pay_for_others(plan.payments)?, held, mandate))
+            work(device, plan, held)
         });
-        let (issued, held, rest) = turn.await??;
-        let Some(last) = issued.last else { break held };
-        (payments, mandate) = (payments + issued.signed, rest);
-        await_witness(saved, last).await;
-    };
-    let saved = console.handle.with(|device| device.unsaved() == 0).await?;
-    Ok(Json(Compensated { payments, held: HeldPayee::list(held), saved }))
+        turn.await?
+    }
 }
 
 /// Refuses a run that can pay nobody now, and could once the ledger has carried out an order.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kestrel_agency::ending::{balances_report, closing_balances, recallable};
 use kestrel_lattice::Address;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::exports::{CSV, may_export};
+use super::jobs::Job;
 use super::{Console, now, refuse};
 
 /// As many as the ledger closes in a day, unless its operator has allowed more.
@@ -84,14 +86,19 @@ pub(super) async fn check(
 ))]
 pub(super) async fn recall(
     State(console): State<Arc<Console>>,
+    job: Job,
     Json(wanted): Json<Recall>,
 ) -> Result<Json<Recall>, Problem> {
     console.require_agency()?;
     let (before, shown, agency) = (wanted.before, wanted.cents, console.agency);
     let wanted = wanted.accounts.iter().map(|it| it.parse()).collect::<Result<Vec<Address>, _>>()?;
     let ordered = console.handle.with(move |device| {
-        let waiting = device.ordered_closings().values().filter(|(_, state)| !state.is_dropped()).count();
-        if device.halt().is_some() || waiting + wanted.len() > MOST_AT_ONCE {
+        if job.is_repeat() && device.halt().is_some() {
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the ledger is not in reach").code("not-ready"));
+        }
+        let mut waiting = device.ordered_closings();
+        waiting.retain(|account, (_, state)| !state.is_dropped() && !(job.is_repeat() && wanted.contains(account)));
+        if device.halt().is_some() || waiting.len() + wanted.len() > MOST_AT_ONCE {
             return Err(refuse("the ledger must be in reach, and first carry out the orders that wait", "orders-wait"));
         }
         let mut ordered = Recall { before, accounts: Vec::new(), cents: 0 };

@@ -1,7 +1,7 @@
 //! Who may make which call on the agency's node, once it has staff. It stands before every call, the wallet's included.
 //!
 //! A call that needs two people is stored and refused with `proposed`. An approver then makes the same call with the header
-//! `Kestrel-Proposal`, and it runs with the stored body. So what is approved is exactly what was prepared.
+//! `Kestrel-Proposal`, and it runs with the stored body, as a [job](super::jobs). So what is approved is exactly what was prepared.
 //! It pays what the approver's last dry run showed, or with none, what it would have paid when it was prepared.
 
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use kestrel_node::api::Problem;
 use serde_json::Value;
 
 use super::grants::LARGEST_FILE;
-use super::{Console, cash_out, compensation, grants, now, refuse, shown};
+use super::{Console, cash_out, compensation, grants, jobs, now, refuse, shown};
 
 const LARGEST_JSON: usize = 16 << 10;
 
@@ -112,12 +112,10 @@ pub(super) async fn check(
     match (needs, proposal) {
         (Needs::TwoPeople, None) => return Err(propose(&console, who, call, request).await?),
         (Needs::TwoPeople, Some(id)) => {
-            let (body, prepared) =
-                console.office.books(move |books, _| books.approve(&person, id, &made, now())).await?;
-            set_body(&mut request, body);
             let reviewed = console.reviews.lock().await.get(&(id, who.name.clone())).cloned();
-            let digest = reviewed.unwrap_or_else(|| prepared.parse().unwrap_or(HeaderValue::from_static("")));
-            request.headers_mut().entry(shown::HEADER).or_insert(digest);
+            let digest = request.headers().get(shown::HEADER).cloned().or(reviewed);
+            let digest = digest.map(|digest| digest.to_str().unwrap_or_default().to_owned());
+            return Ok(jobs::approve(console, who, id, call, digest).await);
         }
         (Needs::DryRun, Some(id)) => {
             set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id, false)).await?);
@@ -132,9 +130,8 @@ pub(super) async fn check(
     if let (Some(review), Some(digest)) = (review, response.headers().get(shown::HEADER).cloned()) {
         console.reviews.lock().await.insert(review, digest);
     }
-    if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::Approver | Needs::TwoPeople) {
-        let proposal = proposal.filter(|_| needs == Needs::TwoPeople);
-        console.office.books(move |books, _| books.record_failure(&who, proposal, &call, now())).await?;
+    if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::Approver) {
+        console.office.books(move |books, _| books.record_failure(&who, &call, now())).await?;
     }
     Ok(response)
 }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 use utoipa::{IntoParams, ToSchema};
 
+use super::jobs::{Job, LINES};
 use super::plan::Plan;
 use super::programmes::is_new;
 use super::{Console, refuse, shown};
@@ -132,7 +133,7 @@ pub(super) struct Progress {
     due: usize,
     /// How many of those are signed and on this node's disk.
     signed: usize,
-    /// How many more it has left out, since their phones were reported lost or ordered closed while it ran.
+    /// How many more it has left out, since they came to be held back while it ran, as when a phone is reported lost.
     held: usize,
     /// How many of the agency's payments no other device has yet.
     unsaved: usize,
@@ -184,7 +185,7 @@ pub(super) async fn check(
 
 /// Pay a file of grants
 ///
-/// Hanging up stops it. Calling again pays only the rest.
+/// Hanging up stops it, unless it is an approval. Calling again pays only the rest.
 #[utoipa::path(post, path = "/v1/grants", operation_id = "pay_grants", params(Terms),
     request_body(content = String, content_type = "text/csv"),
     responses(
@@ -198,48 +199,33 @@ pub(super) async fn pay(
     State(console): State<Arc<Console>>,
     Query(terms): Query<Terms>,
     headers: HeaderMap,
+    job: Job,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
     console.office.books(|books, _| books.check_register()).await?;
     let paying = console.paying.clone().lock_owned().await;
-    let plan = Plan::of(&console, &terms, file.clone()).await?;
-    shown::check(&headers, &plan.digest())?;
-    if !plan.faults.is_empty() && !terms.skip_faults {
-        return Err(refuse(
-            "some rows have faults, so nothing was paid: correct them, or choose to skip them",
-            "faults",
-        ));
-    }
-    let reserve = console.reserve().await?;
-    // Running out half way would favour whoever is first in the file.
-    if total(plan.due_amounts()).cents > reserve {
-        return Err(Refusal::TooLittle { balance: reserve }.into());
-    }
-    let decided = plan.decided_overpayments(&console, &terms).await?;
-    if let Some(programme) = plan.programme {
-        let naming = console.naming.lock().await;
-        // Somebody else may have started a programme with nearly this name in the meantime.
-        let catalogue = console.catalogue().await?;
-        is_new(&catalogue, &programme, &console.chain_totals().await?)?;
-        console.add_name(catalogue, &programme).await?;
-        drop(naming);
-        // Its rows would make the books seem to know the accounts that they have lost.
-        if !plan.has_lost_records {
-            let recorded = console.office.books(move |books, _| {
-                books.record_round(&programme, (blake3::hash(&file).into(), &terms.confirm), plan.rows, super::now())
-            });
-            recorded.await?;
+    let mut plan = Plan::of(&console, &terms, file.clone()).await?;
+    let (mandate, held) = match job.mandate::<Mandate>()? {
+        Some(mandate) => {
+            let held = plan.keep_to(&mandate.lines);
+            require_reserve(&console, &plan).await?;
+            (mandate, held)
         }
-    }
-    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
+        None => {
+            shown::check(&headers, &plan.digest())?;
+            let mandate = begin_round(&console, terms, &file, &mut plan).await?;
+            job.save_mandate(&console, &mandate).await?;
+            (mandate, 0)
+        }
+    };
     let run = Run {
         handle: console.handle.clone(),
+        signed: mandate.lines.len().saturating_sub(plan.due.len() + held),
+        held,
         grants: plan.due.into(),
         unnamed_payments: plan.unnamed_payments,
-        despite_stop: plan.despite_stop,
-        signed: 0,
-        held: 0,
+        despite_stop: mandate.despite_stop,
         paying: Some(paying),
     };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
@@ -248,7 +234,54 @@ pub(super) async fn pay(
         let line = serde_json::to_string(&progress).expect("plain data always serialises") + "\n";
         Some((Ok::<_, Infallible>(line), Some(run).filter(|_| !progress.done && progress.problem.is_none())))
     });
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+    Ok(([(header::CONTENT_TYPE, LINES)], Body::from_stream(lines)))
+}
+
+/// Running out half way would favour whoever is first in the file.
+async fn require_reserve(console: &Console, plan: &Plan) -> Result<(), Problem> {
+    let reserve = console.reserve().await?;
+    if total(plan.due_amounts()).cents > reserve {
+        return Err(Refusal::TooLittle { balance: reserve }.into());
+    }
+    Ok(())
+}
+
+/// Refuses a plan that cannot be paid, or else records its programme, its rows and what confirming them has decided.
+async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut Plan) -> Result<Mandate, Problem> {
+    if !plan.faults.is_empty() && !terms.skip_faults {
+        return Err(refuse(
+            "some rows have faults, so nothing was paid: correct them, or choose to skip them",
+            "faults",
+        ));
+    }
+    require_reserve(console, plan).await?;
+    let decided = plan.decided_overpayments(console, &terms).await?;
+    if let Some(programme) = plan.programme.clone() {
+        let naming = console.naming.lock().await;
+        // Somebody else may have started a programme with nearly this name in the meantime.
+        let catalogue = console.catalogue().await?;
+        is_new(&catalogue, &programme, &console.chain_totals().await?)?;
+        console.add_name(catalogue, &programme).await?;
+        drop(naming);
+        // Its rows would make the books seem to know the accounts that they have lost.
+        if !plan.has_lost_records {
+            let (file, rows) = (file.clone(), std::mem::take(&mut plan.rows));
+            let recorded = console.office.books(move |books, _| {
+                books.record_round(&programme, (blake3::hash(&file).into(), &terms.confirm), rows, super::now())
+            });
+            recorded.await?;
+        }
+    }
+    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
+    Ok(Mandate { lines: plan.due_lines.iter().copied().collect(), despite_stop: plan.despite_stop.clone() })
+}
+
+/// What a call has set out to pay. After a restart an approved one pays the rest of that, even if more has become due.
+#[derive(Serialize, Deserialize)]
+struct Mandate {
+    lines: BTreeSet<u64>,
+    /// See [`Plan::despite_stop`].
+    despite_stop: BTreeSet<Address>,
 }
 
 struct Run {

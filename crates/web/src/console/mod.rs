@@ -13,6 +13,7 @@ mod gate;
 mod gateways;
 mod grants;
 mod households;
+mod jobs;
 mod kiosks;
 mod mint;
 mod overpayments;
@@ -72,6 +73,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         cash: Arc::default(),
         shelf: periods::Shelf::new(&config.data),
         sessions: staff::Sessions::default(),
+        jobs: jobs::Jobs::default(),
         reviews: Mutex::default(),
         shown_twins: shown::ShownTwins::default(),
         naming: Mutex::default(),
@@ -140,7 +142,10 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
     let mut site = Site { calls: calls.with_state(console.clone()), open, gate: None };
     if role == Role::Agency {
         treasury::share_books_at_start(console.clone());
-        site.gate = Some(Box::new(|calls| calls.route_layer(middleware::from_fn_with_state(console, gate::check))));
+        site.gate = Some(Box::new(|calls| {
+            jobs::resume(console.clone(), calls.clone());
+            calls.route_layer(middleware::from_fn_with_state(console, gate::check))
+        }));
     }
     site
 }
@@ -157,6 +162,7 @@ struct Console {
     cash: Arc<cash_out::Cash>,
     shelf: Arc<periods::Shelf>,
     sessions: staff::Sessions,
+    jobs: jobs::Jobs,
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,

@@ -26,6 +26,8 @@ pub(super) struct Plan {
     pub programme: Option<Name>,
     pub is_new_programme: bool,
     pub due: Vec<NamedOrder>,
+    /// The line of each of those.
+    pub due_lines: Vec<u64>,
     /// The payees of those whose phones a thief may have. A person has confirmed their rows.
     pub despite_stop: BTreeSet<Address>,
     pub paid: Vec<Amount>,
@@ -56,6 +58,7 @@ impl Plan {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
+            due_lines: Vec::new(),
             despite_stop: BTreeSet::new(),
             paid: Vec::new(),
             rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
@@ -109,6 +112,13 @@ impl Plan {
         Ok(overpayments.of(accounts))
     }
 
+    /// Leaves out what is due on any other line. Returns how many of these lines are neither paid nor due.
+    pub fn keep_to(&mut self, lines: &BTreeSet<u64>) -> usize {
+        let due = self.due_lines.iter().copied().zip(self.due.iter().copied());
+        (self.due_lines, self.due) = due.filter(|(line, _)| lines.contains(line)).unzip();
+        self.faults.iter().filter(|(line, _)| lines.contains(line)).count()
+    }
+
     pub fn due_amounts(&self) -> impl Iterator<Item = Amount> {
         self.due.iter().map(|due| due.order.amount)
     }
@@ -127,7 +137,7 @@ impl Plan {
         }
         // Grants with the same name go together, since a bundle then codes that name once.
         due.sort_unstable_by_key(|(line, due)| (due.name.ordinal, due.name.approved, *line));
-        self.due = due.into_iter().map(|(_, due)| due).collect();
+        (self.due_lines, self.due) = due.into_iter().unzip();
 
         if !judge.round.confirmed.is_empty() {
             let (round, payees) = (judge.round.clone(), Vec::from_iter(self.due.iter().map(|due| due.order.to)));

@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use kestrel_agency::books::{LogLine, Member, Proposal, Role, StaffChange, hash_password};
+use kestrel_agency::books::{JobReport, LogLine, Member, Proposal, Role, StaffChange, hash_password};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -47,6 +47,8 @@ pub(super) struct SessionState {
     member: Option<Member>,
     /// How many proposals wait.
     waiting: usize,
+    /// How many have been approved, and are still being carried out.
+    running: usize,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -66,6 +68,8 @@ pub(super) struct Staff {
     people: Vec<Member>,
     /// Those that wait, the earliest first.
     proposals: Vec<Proposal>,
+    /// Those that are being carried out, and the last ten that were approved. The latest comes first.
+    approved: Vec<JobReport>,
     /// The last hundred lines, the latest first.
     log: Vec<LogLine>,
 }
@@ -98,7 +102,12 @@ pub(super) async fn session(
     console.require_agency()?;
     let (needed, waiting) =
         console.office.books(|books, _| Ok((!books.staff()?.is_empty(), books.proposals()?.len()))).await?;
-    Ok(Json(SessionState { needed, member: console.signed_in(&headers).await?, waiting }))
+    Ok(Json(SessionState {
+        needed,
+        member: console.signed_in(&headers).await?,
+        waiting,
+        running: console.jobs.count(),
+    }))
 }
 
 /// Sign in
@@ -146,9 +155,15 @@ pub(super) async fn sign_out(
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Staff>, Problem> {
     console.require_agency()?;
     let staff = |books: &mut kestrel_agency::books::Books, _: &_| {
-        Ok(Staff { people: books.staff()?, proposals: books.proposals()?, log: books.log(LOG_LINES)? })
+        Ok(Staff {
+            people: books.staff()?,
+            proposals: books.proposals()?,
+            approved: books.jobs()?,
+            log: books.log(LOG_LINES)?,
+        })
     };
-    Ok(Json(console.office.books(staff).await?))
+    let staff = console.office.books(staff).await?;
+    Ok(Json(Staff { approved: console.jobs.with_progress(staff.approved), ..staff }))
 }
 
 /// Add people, or change their roles or passwords
