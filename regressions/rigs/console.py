@@ -73,8 +73,8 @@ def carry_list(office: Programme, kiosk: str = "kiosk") -> None:
 
 
 def faults(office: Programme, file: str, programme: str) -> dict[int, str]:
-    """By line, the first reason for which a dry run would not pay a row."""
-    plan = done(office, f"POST grants/check?programme={programme}", file.encode()).json()
+    """By line, the first reason for which a dry run would not pay a row of a new round."""
+    plan = done(office, f"POST grants/check?programme={programme}&even_if_repeated=true", file.encode()).json()
     return {fault["line"]: fault["code"] for fault in plan["faults"]}
 
 

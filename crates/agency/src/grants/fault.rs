@@ -93,6 +93,17 @@ pub enum Fault {
     /// A thief may have the phone that would get the money.
     #[error("held back, since {0}")]
     Stopped(Stop),
+    /// Its payee has had this amount within a week from another programme or an earlier version, as most of the file's payees have.
+    #[error(
+        "held back, since another programme or an earlier version has paid this account and most of the others the same amounts within the last week"
+    )]
+    Repeat,
+    /// Its amount is far from this median of its file, in cents.
+    #[error(
+        "held back, since the amount is at least ten times the file's median of {}, or at most a tenth of it",
+        crate::spreadsheet::amount(*.0)
+    )]
+    UnusualAmount(u64),
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -147,6 +158,8 @@ impl Fault {
             Self::Overpaid(_) => "overpaid",
             Self::ClosedToAgency => "closed-to-agency",
             Self::Stopped(stop) => stop.code(),
+            Self::Repeat => "repeat",
+            Self::UnusualAmount(_) => "unusual-amount",
             Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",

@@ -7,7 +7,8 @@
 //! | `amounts` | reads numbers as people write them, and refuses those that could mean two things |
 //! | `currency` | tells a currency from any other short word, and one currency from another |
 //! | `file` | turns the rows into grants and faults |
-//! | `warnings` | notices what can be paid, but looks like a mistake |
+//! | `warnings` | notices what looks like a mistake |
+//! | `repeats` | notices a file that has just been paid under another name |
 //! | `names` | derives the names on the chain and the idempotency keys from a programme's name |
 //! | `round` | compares the grants with what the agency has paid |
 
@@ -17,6 +18,7 @@ mod currency;
 mod fault;
 mod file;
 mod names;
+mod repeats;
 mod round;
 mod sheet;
 mod warnings;
@@ -27,8 +29,9 @@ pub use self::fault::{BadFile, Fault};
 pub use self::file::{GrantFile, Layout};
 pub use self::names::{Kind, Name, RequestKeys};
 pub(crate) use self::names::{fold_case, is_invisible};
+pub use self::repeats::Repeated;
 pub use self::round::{ConfirmedLines, Outcome, Round};
-pub use self::warnings::{Concern, Warning, Warnings};
+pub use self::warnings::{Concern, Median, Warning, Warnings};
 
 /// One sound row.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -14,10 +14,8 @@ use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
-use super::{Fault, Grant, Name};
+use super::{Fault, Grant, Median, Name, Repeated};
 
-/// Another programme counts as recent for so many minutes.
-const RECENT_MINUTES: u32 = 7 * 24 * 60;
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
 /// This bit of a grant's [`PaymentName::approved`] says that the register held back a row of its file. It outlasts the books.
@@ -48,6 +46,10 @@ pub struct Round {
     pub closings: OrderedClosings,
     /// The phones that a thief may have.
     pub stopped: StoppedPhones,
+    /// That of the file.
+    pub median: Option<Median>,
+    /// Who has just paid the same file, unless a person has said that this is a new round.
+    pub repeated: Repeated,
     /// This device's clock.
     pub minute: u32,
 }
@@ -104,6 +106,7 @@ impl Round {
             let mut holds = programmes_holds.clone();
             holds.extend(self.possible_grant_for_send(record, row).filter(|hold| !programmes_holds.contains(hold)));
             holds.extend(&accounts_holds);
+            holds.extend(self.holds_on_row(record, row));
             match holds.first() {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
@@ -127,26 +130,18 @@ impl Round {
         record.totals().get(&self.programme.series()).is_some_and(|total| total.most_approved >= SCREENED)
     }
 
-    /// Whether this programme has paid nothing, and another, or an earlier version, has recently made most of these payments.
-    pub fn repeats_another(&self, record: &AgencyRecord<impl BlockStore>, due: &[NamedOrder]) -> bool {
-        let mut others = record.totals();
-        if others.contains_key(&self.programme.series()) {
-            return false;
+    /// What makes a row look like a mistake.
+    fn holds_on_row(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Vec<Fault> {
+        let mut holds = Vec::new();
+        if let Some(median) = self.median
+            && median.concern(row.amount).is_some()
+        {
+            holds.push(Fault::UnusualAmount(median.0));
         }
-        let is_recent = |minute: Option<u32>| minute.is_some_and(|it| self.minute.saturating_sub(it) < RECENT_MINUTES);
-        let repeats_unnamed = |due: &&NamedOrder| {
-            record.unnamed_payments(&due.order.to).any(|paid| paid.amount == due.order.amount && is_recent(paid.minute))
-        };
-        if 2 * due.iter().filter(repeats_unnamed).count() > due.len() {
-            return true;
+        if self.repeated.includes(record, &row.to, row.amount) {
+            holds.push(Fault::Repeat);
         }
-        others.retain(|_, total| is_recent(total.last_minute));
-        others.keys().any(|series| {
-            let is_repeat = |due: &&NamedOrder| {
-                record.payments(series, &due.order.to).values().any(|paid| paid.amount == due.order.amount)
-            };
-            2 * due.iter().filter(is_repeat).count() > due.len()
-        })
+        holds
     }
 
     /// What holds back any programme's rows for an account. A closing that is only ordered may yet lapse.

@@ -1,7 +1,9 @@
-//! What can be paid as it stands, but looks like a mistake.
+//! What looks like a mistake. A row with an unusual amount, or that repeats another programme's, is held back too.
 
 use std::collections::BTreeMap;
 use std::fmt;
+
+use kestrel_lattice::Amount;
 
 use super::Grant;
 
@@ -27,7 +29,7 @@ pub enum Concern {
     Small,
     /// An account that has several rows.
     SharedAccount,
-    /// A new programme would pay again what another has just paid.
+    /// A programme would pay again what another has just paid.
     Repeat,
 }
 
@@ -64,24 +66,40 @@ impl Warnings {
 
     /// Compares the grants of a file with each other.
     pub(super) fn compare(&mut self, grants: &[Grant]) {
-        let mut amounts = Vec::from_iter(grants.iter().map(|grant| grant.amount.cents()));
-        amounts.sort_unstable();
-        let Some(&median) = amounts.get(amounts.len().saturating_sub(1) / 2) else { return };
+        let Some(median) = Median::of(grants) else { return };
         let mut payees = Vec::from_iter(grants.iter().map(|grant| grant.to));
         payees.sort_unstable();
         let shared = Vec::from_iter(payees.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
 
         for grant in grants {
-            if grant.amount.cents() / UNUSUAL_FACTOR >= median {
-                self.add(Concern::Large, Some(grant.line));
-            }
-            if grant.amount.cents() <= median / UNUSUAL_FACTOR {
-                self.add(Concern::Small, Some(grant.line));
+            if let Some(concern) = median.concern(grant.amount) {
+                self.add(concern, Some(grant.line));
             }
             if shared.binary_search(&grant.to).is_ok() {
                 self.add(Concern::SharedAccount, Some(grant.line));
             }
         }
+    }
+}
+
+/// The median amount of a file's rows, in cents.
+#[derive(Debug, Clone, Copy)]
+pub struct Median(pub u64);
+
+impl Median {
+    /// None if there are no rows.
+    pub fn of(grants: &[Grant]) -> Option<Self> {
+        let mut amounts = Vec::from_iter(grants.iter().map(|grant| grant.amount.cents()));
+        amounts.sort_unstable();
+        amounts.get(amounts.len().saturating_sub(1) / 2).copied().map(Self)
+    }
+
+    /// Whether an amount is unusually large or small.
+    pub(super) fn concern(self, amount: Amount) -> Option<Concern> {
+        if amount.cents() / UNUSUAL_FACTOR >= self.0 {
+            return Some(Concern::Large);
+        }
+        if amount.cents() <= self.0 / UNUSUAL_FACTOR { Some(Concern::Small) } else { None }
     }
 }
 
@@ -113,8 +131,8 @@ impl fmt::Display for Concern {
             Self::SharedAccount => write!(f, "several rows pay the same account"),
             Self::Repeat => write!(
                 f,
-                "this programme has paid nothing yet, and another has paid most of these accounts the same amounts \
-                 within the last week"
+                "another programme or an earlier version has paid most of these accounts the same amounts within the \
+                 last week"
             ),
         }
     }

@@ -38,13 +38,22 @@ pub struct Args {
     /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for
     #[arg(long)]
     even_if_doubtful: bool,
+    // Gains a second round of the same amounts within a week; there is no gain to measure. Off because that is also what one file
+    // looks like when it is paid under two names. Give it for a weekly programme. See journal/warnings-that-hold.md.
+    /// This is a new round, although another programme has paid most of its accounts the same amounts within a week
+    #[arg(long)]
+    even_if_repeated: bool,
     #[command(flatten)]
     node: super::Node,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let (file, api) = (std::fs::read(&args.file).with_context(|| args.file.display().to_string())?, args.node.api()?);
-    let flags = [("skip_faults", args.skip_faults), ("even_if_doubtful", args.even_if_doubtful)];
+    let flags = [
+        ("skip_faults", args.skip_faults),
+        ("even_if_doubtful", args.even_if_doubtful),
+        ("even_if_repeated", args.even_if_repeated),
+    ];
     let call = |path| {
         let terms = [("programme", &args.programme), ("confirm", &args.confirm.join(","))];
         let request = api.request(Method::POST, path).query(&terms).query(&flags);
@@ -88,9 +97,12 @@ fn advice(plan: &Value) -> String {
         ("paid-other-account", ". To pay both a closed account and its heir, add --confirm with the line"),
         ("paid-twin", ". If that account really is another household's, add --confirm with the line"),
         ("overpaid", ". Once an overpaid account's row has the right amount, add --confirm with its line"),
+        ("unusual-amount", ". If an unusual amount is right, add --confirm with its line"),
+        ("repeat", ". If this really is a new round, add --even-if-repeated"),
         ("heir-listed", ". If a closed account's row really is a further grant, add --confirm with its line"),
     ];
-    let relevant = by_fault.into_iter().filter(|(code, _)| list(&plan["faults"]).any(|row| row["code"] == *code));
+    let reasons = Vec::from_iter(list(&plan["faults"]).flat_map(|row| list(&row["also"]).chain([row])));
+    let relevant = by_fault.into_iter().filter(|(code, _)| reasons.iter().any(|reason| reason["code"] == *code));
     relevant.map(|(_, advice)| advice).collect()
 }
 

@@ -10,11 +10,11 @@ import { placeList } from "./places.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
-const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost"];
+const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost", "unusual-amount", "repeat"];
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.
- * @typedef {{programme: string, body: Uint8Array, confirmed: number[]}} Round
+ * @typedef {{programme: string, body: Uint8Array, confirmed: number[], isNew?: boolean}} Round
  */
 
 export function grants(_, watch) {
@@ -66,6 +66,7 @@ function grantsForm(programme) {
 async function dryRun(round, outcome) {
   const { programme, body, confirmed } = round;
   const terms = new URLSearchParams({ programme, confirm: confirmed.join(",") });
+  if (round.isNew) terms.set("even_if_repeated", "true");
   const plan = await (await request(`grants/check?${terms}`, { body })).json();
   const { due, paid, reserve, faults } = plan;
 
@@ -83,6 +84,7 @@ async function dryRun(round, outcome) {
   return [
     h("div.tiles", {}, tile("unclaimed", "due", count(due.grants), money(due.cents)), tile("settled", "paid-before", count(paid.grants), money(paid.cents)), tile("faults", "faults", count(faults.length), t("faults-means"))),
     summary(plan),
+    plan.warnings.some(({ code }) => code === "repeat") && h("button", { onclick: attempt(outcome, () => dryRun({ ...round, isNew: true }, outcome)) }, t("new-round")),
     faults.length > 0 && faultList(faults, round, outcome),
     verdict(),
     progress,

@@ -45,6 +45,9 @@ pub(super) struct Terms {
     /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for.
     #[serde(default)]
     pub even_if_doubtful: bool,
+    /// This is a new round, although another programme has paid most of its accounts the same amounts within a week.
+    #[serde(default)]
+    pub even_if_repeated: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,7 +62,7 @@ pub(super) struct DryRun {
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,
-    /// What looks like a mistake, but would be paid.
+    /// What looks like a mistake. The rows of `large`, `small` and `repeat` are held back too, and the others would be paid.
     warnings: Vec<Oddity>,
     /// How many of the grants that are due would go to accounts that the register lacks, if it has any.
     strangers: usize,
@@ -111,7 +114,7 @@ struct Total {
 struct BadRow {
     line: u64,
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits`,
-    /// `closing-lapsed`, `reported-lost` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
+    /// `closing-lapsed`, `reported-lost`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,

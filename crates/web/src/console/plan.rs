@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use kestrel_agency::books::{Books, GrantForSend, RoundRow};
-use kestrel_agency::grants::{Concern, Fault, Grant, GrantFile, Kind, Layout, Name, Outcome, Round, Warnings};
+use kestrel_agency::grants::{
+    Concern, Fault, Grant, GrantFile, Kind, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
+};
 use kestrel_lattice::{Address, Amount, Lattice};
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
@@ -14,9 +16,6 @@ use kestrel_wallet::names::NamedOrder;
 use super::grants::Terms;
 use super::programmes::{is_new, parse_name, record};
 use super::{Console, SLICE, refuse};
-
-/// So many rows are compared with other programmes' payments.
-const SAMPLE: usize = 100;
 
 type NodeLattice = Lattice<Log<<Folder as Disk>::File>>;
 
@@ -75,6 +74,7 @@ impl Plan {
         let mut judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
         plan.has_lost_records = judge.has_lost_records(console, is_from_register).await?;
         Arc::make_mut(&mut judge.round).has_lost_records = plan.has_lost_records;
+        judge.look_for_mistakes(console, terms.even_if_repeated).await?;
         plan.add(console, judge).await?;
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
@@ -146,10 +146,7 @@ impl Plan {
             });
             self.despite_stop = stopped.await?;
         }
-
-        let sample = Vec::from_iter(self.due.iter().step_by(1 + self.due.len() / SAMPLE).copied());
-        let repeats = move |device: &mut _| record(device).map(|record| judge.round.repeats_another(&record, &sample));
-        if console.handle.with(repeats).await?? {
+        if self.faults.iter().any(|(_, reasons)| reasons.contains(&Fault::Repeat)) {
             self.warnings.add(Concern::Repeat, None);
         }
         Ok(())
@@ -198,9 +195,23 @@ impl Judge {
             unnamed_from,
             closings: closings.into_iter().collect(),
             stopped,
+            median: None,
+            repeated: Repeated::default(),
             minute: minute(),
         };
         Ok(Self { round: Arc::new(round), grants })
+    }
+
+    /// Has it hold back unusual amounts too, and the rows that repeat another programme's. It must have the whole file.
+    async fn look_for_mistakes(&mut self, console: &Console, even_if_repeated: bool) -> Result<(), Problem> {
+        let (round, sample) = (Arc::make_mut(&mut self.round), Repeated::sample(&self.grants));
+        round.median = Median::of(&self.grants);
+        if !even_if_repeated {
+            let (programme, minute) = (round.programme.clone(), round.minute);
+            let find = move |device: &mut _| record(device).map(|it| Repeated::find(&it, &programme, &sample, minute));
+            round.repeated = console.handle.with(find).await??;
+        }
+        Ok(())
     }
 
     async fn has_lost_records(&self, console: &Console, is_from_register: bool) -> Result<bool, Problem> {

@@ -1,0 +1,71 @@
+//! A file that has just been paid under another programme's name, or by an earlier version, whose payments name no programme.
+//!
+//! It may as well be the next round of a weekly programme. Only a person can tell, so the rows that match are held back.
+
+use kestrel_lattice::{Address, Amount, BlockStore};
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
+
+use super::{Grant, Kind, Name};
+
+/// A payment counts as recent for so many minutes.
+const RECENT_MINUTES: u32 = 7 * 24 * 60;
+/// So many rows are compared with each other programme's payments.
+const SAMPLE: usize = 100;
+
+/// Those who have recently made most of a file's payments.
+#[derive(Debug, Clone, Default)]
+pub struct Repeated {
+    /// None stands for an earlier version.
+    payers: Vec<Option<Series>>,
+    minute: u32,
+}
+
+impl Repeated {
+    /// The payees and amounts that stand for a file in [`Self::find`].
+    pub fn sample(grants: &[Grant]) -> Vec<(Address, Amount)> {
+        grants.iter().step_by(1 + grants.len() / SAMPLE).map(|row| (row.to, row.amount)).collect()
+    }
+
+    /// The rows that `programme` has paid count too, so paying some of a file ends no hold on the others.
+    pub fn find(
+        record: &AgencyRecord<impl BlockStore>,
+        programme: &Name,
+        sample: &[(Address, Amount)],
+        minute: u32,
+    ) -> Self {
+        let mut repeated = Self { payers: Vec::new(), minute };
+        let mut others = record.totals();
+        others.retain(|series, total| Kind::Programme.includes(series) && repeated.is_recent(total.last_minute));
+        others.remove(&programme.series());
+        for payer in others.into_keys().map(Some).chain([None]) {
+            let matches = sample.iter().filter(|(to, amount)| repeated.has_paid(record, payer, to, *amount));
+            if 2 * matches.count() > sample.len() {
+                repeated.payers.push(payer);
+            }
+        }
+        repeated
+    }
+
+    /// Whether one of them has made this payment.
+    pub fn includes(&self, record: &AgencyRecord<impl BlockStore>, to: &Address, amount: Amount) -> bool {
+        self.payers.iter().any(|payer| self.has_paid(record, *payer, to, amount))
+    }
+
+    fn has_paid(
+        &self,
+        record: &AgencyRecord<impl BlockStore>,
+        payer: Option<Series>,
+        to: &Address,
+        amount: Amount,
+    ) -> bool {
+        let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute);
+        match payer {
+            Some(series) => record.payments(&series, to).into_values().any(is_alike),
+            None => record.unnamed_payments(to).any(is_alike),
+        }
+    }
+
+    fn is_recent(&self, minute: Option<u32>) -> bool {
+        minute.is_some_and(|minute| self.minute.saturating_sub(minute) < RECENT_MINUTES)
+    }
+}
