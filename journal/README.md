@@ -407,6 +407,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [One function decides every send of the agency's](one-check-of-sends.md) |
 | | [An approved order ended with its tab](approved-orders.md) |
 | | [`--pay` went past warnings of tenfold amounts and repeated files](warnings-that-hold.md) |
+| | [A round was paid again after a kiosk had paid it by hand](kiosk-paid-by-hand.md) |
 | | [A round paid a stolen phone whose closing waited](grant-to-a-stolen-phone.md) |
 | | [Confirming a row overrode holds that nobody had seen](holds-that-were-not-shown.md) |
 | | [An old code got no warning, and a paid sale was called unpaid](old-code-and-pointed-out-payment.md) |

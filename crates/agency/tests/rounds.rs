@@ -79,6 +79,7 @@ impl Agency {
             unnamed_from: Some(self.first_seq),
             closings: self.closings(),
             stopped: Default::default(),
+            kiosk_payments: Default::default(),
             median: None,
             repeated: Repeated::default(),
             minute: 0,

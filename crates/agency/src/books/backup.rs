@@ -32,6 +32,7 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("number, tag, address", "withheld"),
     ("tag", "originals"),
     ("address, reference", "decided_overpayments"),
+    ("send", "decided_kiosk_payments"),
     ("id", "changes"),
     ("name", "staff"),
     ("id, time, who", "log"),

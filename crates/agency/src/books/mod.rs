@@ -86,6 +86,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/9-held-sums.sql"),
     include_str!("schema/10-heirs.sql"),
     include_str!("schema/11-jobs.sql"),
+    include_str!("schema/12-kiosk-payments.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;

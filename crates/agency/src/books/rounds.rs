@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, Amount};
+use kestrel_lattice::{Address, Amount, BlockId};
 use kestrel_wallet::names::Series;
 use rusqlite::{OptionalExtension, Row, params};
 use serde::Serialize;
@@ -206,6 +206,28 @@ impl Books {
             strangers.remove(&payee);
         }
         Ok(!strangers.is_empty())
+    }
+
+    /// Records that a person has confirmed a grant in view of these sends of kiosks.
+    pub fn decide_kiosk_payments(&mut self, sends: &[BlockId]) -> Result<()> {
+        let db = self.db.transaction()?;
+        for send in sends {
+            let insert = "INSERT OR IGNORE INTO decided_kiosk_payments SELECT ?, coalesce(max(id), 0) FROM names";
+            db.execute(insert, [send.to_string()])?;
+        }
+        Ok(db.commit()?)
+    }
+
+    /// Those that were decided before this programme was created. Any other may have been made in place of its grant.
+    pub fn kiosk_payments_decided_before(&self, programme: &Name) -> Result<BTreeSet<BlockId>> {
+        self.check_integrity("decided_kiosk_payments")?;
+        let names = self.list("SELECT id, name FROM names WHERE kind = 'programme' ORDER BY id", [], |row| {
+            <(i64, String)>::try_from(row)
+        })?;
+        let own = names.iter().find(|(_, name)| Name::new(Kind::Programme, name).series() == programme.series());
+        let query = "SELECT send FROM decided_kiosk_payments WHERE last_name < ?";
+        let sends = self.list(query, [own.map_or(i64::MAX, |(id, _)| *id)], |row| row.get::<_, String>(0))?;
+        sends.iter().map(|send| send.parse().map_err(|_| Error::Damaged)).collect()
     }
 
     /// The last hundred rows for this account that were left out, the latest first.

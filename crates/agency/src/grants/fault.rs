@@ -98,6 +98,12 @@ pub enum Fault {
         "held back, since another programme or an earlier version has paid this account and most of the others the same amounts within the last week"
     )]
     Repeat,
+    /// Kiosks have sent its payee's household so many cents.
+    #[error(
+        "held back, since a kiosk has paid that household {} by hand, perhaps in place of this grant",
+        crate::spreadsheet::amount(*.0)
+    )]
+    PaidByKiosk(u64),
     /// Its amount is far from this median of its file, in cents.
     #[error(
         "held back, since the amount is at least ten times the file's median of {}, or at most a tenth of it",
@@ -158,6 +164,7 @@ impl Fault {
             Self::Overpaid(_) => "overpaid",
             Self::ClosedToAgency => "closed-to-agency",
             Self::Stopped(stop) => stop.code(),
+            Self::PaidByKiosk(_) => "paid-by-kiosk",
             Self::Repeat => "repeat",
             Self::UnusualAmount(_) => "unusual-amount",
             Self::PaidTwin => "paid-twin",

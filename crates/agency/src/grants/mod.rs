@@ -10,6 +10,7 @@
 //! | `warnings` | notices what looks like a mistake |
 //! | `repeats` | notices a file that has just been paid under another name |
 //! | `names` | derives the names on the chain and the idempotency keys from a programme's name |
+//! | `kiosk_payments` | finds what kiosks have paid by hand, perhaps in place of a grant |
 //! | `round` | compares the grants with what the agency has paid |
 
 mod amounts;
@@ -17,6 +18,7 @@ mod columns;
 mod currency;
 mod fault;
 mod file;
+mod kiosk_payments;
 mod names;
 mod repeats;
 mod round;
@@ -27,6 +29,7 @@ use kestrel_lattice::{Address, Amount};
 
 pub use self::fault::{BadFile, Fault};
 pub use self::file::{GrantFile, Layout};
+pub use self::kiosk_payments::KioskPayments;
 pub use self::names::{Kind, Name, RequestKeys};
 pub(crate) use self::names::{fold_case, is_invisible};
 pub use self::repeats::Repeated;

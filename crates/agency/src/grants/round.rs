@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use kestrel_lattice::{Address, Amount, BlockStore};
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
-use super::{Fault, Grant, Median, Name, Repeated};
+use super::{Fault, Grant, KioskPayments, Median, Name, Repeated};
 
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
@@ -46,6 +46,8 @@ pub struct Round {
     pub closings: OrderedClosings,
     /// The phones that a thief may have.
     pub stopped: StoppedPhones,
+    /// Those that may have been made in place of this programme's grants.
+    pub kiosk_payments: KioskPayments,
     /// That of the file.
     pub median: Option<Median>,
     /// Who has just paid the same file, unless a person has said that this is a new round.
@@ -130,6 +132,16 @@ impl Round {
         record.totals().get(&self.programme.series()).is_some_and(|total| total.most_approved >= SCREENED)
     }
 
+    /// The sends of kiosks to a payee, to the accounts that share its money, and to its twins, each with its cents.
+    pub fn paid_by_kiosks(&self, lattice: &Lattice<impl BlockStore>, to: &Address) -> Vec<(BlockId, u64)> {
+        if self.kiosk_payments.is_empty() {
+            return Vec::new();
+        }
+        let mut accounts = Succession::of(lattice, &self.closings, to).others;
+        accounts.extend(self.twins.get(to).into_iter().flatten().chain([to]));
+        accounts.iter().flat_map(|account| self.kiosk_payments.to(account)).copied().collect()
+    }
+
     /// What makes a row look like a mistake.
     fn holds_on_row(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Vec<Fault> {
         let mut holds = Vec::new();
@@ -155,6 +167,10 @@ impl Round {
         }
         holds.extend(self.overpaid.get(to).copied().map(Fault::Overpaid));
         holds.extend(self.stopped.of(lattice, to).map(Fault::Stopped));
+        let by_kiosks = self.paid_by_kiosks(lattice, to);
+        if !by_kiosks.is_empty() {
+            holds.push(Fault::PaidByKiosk(crate::sum(by_kiosks.iter().map(|(_, cents)| *cents))));
+        }
         holds
     }
 

@@ -103,6 +103,11 @@ impl<S: BlockStore> Lattice<S> {
         !beyond.is_empty() && self.account(address).is_some_and(|account| beyond.contains(&account))
     }
 
+    /// The registrars that have enrolled an account which is anchored.
+    pub fn registrars(&self) -> impl Iterator<Item = Address> {
+        self.succession.enrolled.keys().copied()
+    }
+
     /// How many anchored accounts count against a registrar's quota.
     pub fn anchored_by_registrar(&self, registrar: &Address) -> u32 {
         self.succession.enrolled.get(registrar).map_or(0, |by_quota| by_quota.values().sum())

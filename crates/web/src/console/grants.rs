@@ -114,7 +114,7 @@ struct Total {
 struct BadRow {
     line: u64,
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits`,
-    /// `closing-lapsed`, `reported-lost`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
+    /// `closing-lapsed`, `reported-lost`, `paid-by-kiosk`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
@@ -122,6 +122,7 @@ struct BadRow {
     /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the line whose money reaches the same heir.
     first_line: Option<u64>,
     /// For `paid-before`, the cents that the programme has paid that account. For `paid-other-account`, the other one.
+    /// For `paid-by-kiosk`, the cents that kiosks have sent it.
     /// For `overpaid`, the cents of its grants for missing sends that have arrived since.
     paid: Option<u64>,
     /// The other reasons for which it is held back. `detail` has them too, since confirming the row overrides them all.
@@ -276,6 +277,8 @@ async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut P
         }
     }
     console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
+    let sends = std::mem::take(&mut plan.decided_kiosk_payments);
+    console.office.books(move |books, _| books.decide_kiosk_payments(&sends)).await?;
     Ok(Mandate { lines: plan.due_lines.iter().copied().collect(), despite_stop: plan.despite_stop.clone() })
 }
 
@@ -351,7 +354,10 @@ impl BadRow {
     fn with_one(line: u64, fault: Fault) -> Self {
         let (first_line, paid) = match fault {
             Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
-            Fault::PaidBefore(cents) | Fault::PaidOtherAccount(cents) | Fault::Overpaid(cents) => (None, Some(cents)),
+            Fault::PaidBefore(cents)
+            | Fault::PaidByKiosk(cents)
+            | Fault::PaidOtherAccount(cents)
+            | Fault::Overpaid(cents) => (None, Some(cents)),
             _ => (None, None),
         };
         Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use kestrel_agency::books::{Books, GrantForSend, RoundRow};
 use kestrel_agency::grants::{
-    Concern, Fault, Grant, GrantFile, Kind, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
+    Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
 };
-use kestrel_lattice::{Address, Amount, Lattice};
+use kestrel_lattice::{Address, Amount, BlockId, Lattice};
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::names::NamedOrder;
@@ -29,6 +29,8 @@ pub(super) struct Plan {
     pub due_lines: Vec<u64>,
     /// The payees of those whose phones a thief may have. A person has confirmed their rows.
     pub despite_stop: BTreeSet<Address>,
+    /// The kiosks' sends for which those rows would be held back, had a person not confirmed them.
+    pub decided_kiosk_payments: Vec<BlockId>,
     pub paid: Vec<Amount>,
     /// By line. A row that is held back may have several.
     pub faults: Vec<(u64, Vec<Fault>)>,
@@ -59,6 +61,7 @@ impl Plan {
             due: Vec::new(),
             due_lines: Vec::new(),
             despite_stop: BTreeSet::new(),
+            decided_kiosk_payments: Vec::new(),
             paid: Vec::new(),
             rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
             faults: faults.into_iter().map(|(line, fault)| (line, vec![fault])).collect(),
@@ -141,10 +144,13 @@ impl Plan {
 
         if !judge.round.confirmed.is_empty() {
             let (round, payees) = (judge.round.clone(), Vec::from_iter(self.due.iter().map(|due| due.order.to)));
-            let stopped = console.handle.with(move |device| {
-                payees.into_iter().filter(|payee| round.stopped.of(device.lattice(), payee).is_some()).collect()
+            let overridden = console.handle.with(move |device| {
+                let lattice = device.lattice();
+                let by_kiosks = payees.iter().flat_map(|payee| round.paid_by_kiosks(lattice, payee));
+                let sends = by_kiosks.map(|(send, _)| send).collect();
+                (payees.into_iter().filter(|payee| round.stopped.of(lattice, payee).is_some()).collect(), sends)
             });
-            self.despite_stop = stopped.await?;
+            (self.despite_stop, self.decided_kiosk_payments) = overridden.await?;
         }
         if self.faults.iter().any(|(_, reasons)| reasons.contains(&Fault::Repeat)) {
             self.warnings.add(Concern::Repeat, None);
@@ -184,6 +190,7 @@ impl Judge {
         });
         let (closings, stopped) = on_device.await??;
         let round = Round {
+            kiosk_payments: kiosk_payments(console, programme.clone()).await?,
             programme,
             confirmed,
             is_screened: held_back.keys().chain(twins.keys()).any(|account| payees.contains_key(account)),
@@ -250,4 +257,24 @@ impl Judge {
         });
         turn.await?
     }
+}
+
+/// Reads one kiosk's chain in each turn.
+async fn kiosk_payments(console: &Console, programme: Name) -> Result<KioskPayments, Problem> {
+    let in_books =
+        console.office.books(move |books, _| Ok((books.kiosks()?, books.kiosk_payments_decided_before(&programme)?)));
+    let (named, decided) = in_books.await?;
+    let mut kiosks = console.handle.with(|device| BTreeSet::from_iter(device.lattice().registrars())).await?;
+    kiosks.extend(named.iter().filter_map(|kiosk| kiosk.address.parse::<Address>().ok()));
+    kiosks.remove(&console.agency);
+    let (mut payments, decided) = (KioskPayments::default(), Arc::new(decided));
+    for kiosk in kiosks {
+        let decided = decided.clone();
+        let turn = console.handle.with(move |device| {
+            payments.read(device.lattice(), &kiosk, &decided);
+            payments
+        });
+        payments = turn.await?;
+    }
+    Ok(payments)
 }

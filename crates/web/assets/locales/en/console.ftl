@@ -574,6 +574,7 @@ fault-paid-twin = Held back: this programme has already paid an account that loo
 fault-closing-waits = Held back: this account or its heir is not closed yet, so whoever has its phone could spend the grant. Pay once it is closed.
 fault-closing-lapsed = Held back: the order to close this account or its heir has lapsed, so whoever has its phone could spend the money. Give the order again on the Closings page.
 fault-reported-lost = Held back: the phone of this account or of its heir is reported lost, so whoever has it could spend the money. Approve its closing, or decide about its replacement on the Households page.
+fault-paid-by-kiosk = Held back: a kiosk has paid this household { $amount } by hand, perhaps in place of this grant. Ask the kiosk. If you pay the row, programmes that are created later do not ask again.
 fault-unusual-amount = Held back: this amount is at least ten times the file’s median, or at most a tenth of it.
 fault-repeat = Held back: another programme has paid this account, and most of the others, the same amount within the last week.
 new-round = Yes, this is a new round

@@ -574,6 +574,7 @@ fault-paid-twin = Retenue : ce programme a déjà payé un compte qui semble ê
 fault-closing-waits = Retenue : ce compte, ou son héritier, n’est pas encore fermé ; celui qui a le téléphone pourrait dépenser l’aide. Payez une fois le compte fermé.
 fault-closing-lapsed = Retenue : l’ordre de fermer ce compte, ou son héritier, est caduc ; celui qui a le téléphone pourrait dépenser l’argent. Redonnez l’ordre sur la page des fermetures.
 fault-reported-lost = Retenue : le téléphone de ce compte, ou de son héritier, est déclaré perdu ; celui qui l’a pourrait dépenser l’argent. Approuvez sa fermeture, ou décidez de son remplaçant sur la page des ménages.
+fault-paid-by-kiosk = Retenue : un kiosque a versé { $amount } à ce ménage à la main, peut-être à la place de cette aide. Demandez au kiosque. Si vous payez la ligne, les programmes créés ensuite ne le redemanderont pas.
 fault-unusual-amount = Retenue : ce montant vaut au moins dix fois la médiane du fichier, ou au plus son dixième.
 fault-repeat = Retenue : un autre programme a versé le même montant à ce compte, et à la plupart des autres, depuis une semaine.
 new-round = Oui, c’est une nouvelle distribution
