@@ -15,3 +15,17 @@
 What can be known is used: the ledger drops a recall if it has heard of any use by the time that its notaries are asked to vote.
 
 **Test.** `recall_closes_an_account_that_is_used…` is expected to fail.
+
+## Giving the balance back
+The closing cannot be prevented, but the loss can be repaid. Her blocks reach the ledger as losers, and so show the use. The console lists each account that was closed to the agency straight after its `open` and has such blocks.
+
+| Option | Outcome |
+|---|---|
+| Reopen the account. | A closing is final, and every device has dropped the key. |
+| An ordinary grant to her new key. | Nothing ties it to the account, so it can be paid twice, and the list never empties. |
+| A send that is named by the closed account. | Chosen. It is the balance less her rejected payments, which compensation pays. |
+
+**What remains.** A payment of hers that arrives after the return is still compensated, up to her cap, and counts as paid from the inheritance. After a lost disk, an unused phone that was closed as stolen is listed too, if its thief has signed.
+If the agency forks, and the two branches give one balance to different keys, both are paid.
+
+**Tests.** `regressions/recalled_in_use.py`.

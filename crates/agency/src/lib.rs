@@ -10,6 +10,7 @@
 //! | [`Money`] | where all the money is |
 //! | [`cash_out`] | what stalls have handed back, and retiring it |
 //! | [`ending`] | closing balances, and uncollected grants |
+//! | [`returns`] | giving back what a recall took from an account in use |
 //! | [`LossSearch`] | the rejected payments, and who owes what for them |
 //! | [`Forfeit`] | what the lien took |
 //! | [`compensation`], [`CapSearch`] | what the agency pays for closed accounts and forfeits |
@@ -37,6 +38,7 @@ mod money;
 mod payments;
 mod postings;
 pub mod range;
+pub mod returns;
 mod shortfalls;
 pub mod spreadsheet;
 mod statement;

@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
 import { attempt, card, field, listed, person, table } from "./parts.js";
+import { returnsCard } from "./returns.js";
 
 /** @typedef {{account: string, heir: string, state: string, forwarded: number}} Closing */
 
@@ -23,7 +24,7 @@ export function closings(_parts, watch) {
     const rows = answer.closings.map(row);
     show(list, rows.length ? table(["account", "heir", "verdict", "forwarded#"], rows) : h("p.soft", {}, t("no-closings")));
   });
-  return [card("close", t("close-title"), closeForm()), card("closings", t("closings"), list)];
+  return [card("close", t("close-title"), closeForm()), card("closings", t("closings"), list), returnsCard(watch)];
 }
 
 /**

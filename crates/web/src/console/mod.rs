@@ -20,6 +20,7 @@ mod overpayments;
 mod periods;
 mod plan;
 mod programmes;
+mod returns;
 mod rounds;
 mod shown;
 mod spends;
@@ -107,6 +108,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(ending::balances))
         .routes(routes!(ending::check))
         .routes(routes!(ending::recall))
+        .routes(routes!(returns::list, returns::give_back))
         .routes(routes!(staff::session, staff::sign_in, staff::sign_out))
         .routes(routes!(staff::list, staff::change))
         .routes(routes!(staff::hash))

@@ -1,0 +1,77 @@
+//! Giving back what a recall has taken from an account that was in use after all.
+//!
+//! Its owner had collected her grants where the ledger could not hear. Her blocks show that once they arrive. What she has spent is
+//! [compensated](crate::compensation), and the rest is returned to a new key of hers. Each return is named by the closed account,
+//! so the agency's chain is the only record, and no restart or lost disk returns anything twice.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::{Address, Amount, BlockStore, Hash};
+use kestrel_wallet::Order;
+use kestrel_wallet::names::{AgencyRecord, NamedOrder, PaymentName, Series};
+
+use crate::sum;
+
+/// The first byte of a return's name. No programme, mint or retirement has it.
+const KIND: u8 = 7;
+
+/// An account that was closed to the agency as an unused one, and has signed blocks. All figures are in cents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct UsedAccount {
+    /// Its address.
+    pub account: Address,
+    /// What the ledger has forwarded from it.
+    pub taken: u64,
+    /// What its rejected payments were for, whether or not the agency has compensated them yet.
+    pub spent: u64,
+    /// What has been given back.
+    pub returned: u64,
+    /// In how many payments.
+    returns: u32,
+}
+
+impl UsedAccount {
+    /// All of them. The chain does not say whether a closing was a recall.
+    pub fn all(record: &AgencyRecord<impl BlockStore>) -> BTreeMap<Address, Self> {
+        let (lattice, totals) = (record.lattice, record.totals());
+        let (debts, agency) = (Debts::new(lattice).unbounded(), lattice.account(&lattice.network().agency_address()));
+        let mut all = BTreeMap::new();
+        for closed in lattice.accounts_with_others() {
+            let was_unused = lattice.close(closed).is_some_and(|close| lattice.fields(close).seq == 1);
+            if !was_unused || lattice.heir(closed) != agency {
+                continue;
+            }
+            let account = lattice.address(closed);
+            let total = totals.get(&series(&account)).copied().unwrap_or_default();
+            let spent = sum([debts.lost(closed), debts.paid_by_agency(closed)].concat().iter().map(|debt| debt.cents));
+            let (taken, returns) = (lattice.forwarded(closed), total.payments as u32);
+            all.insert(account, Self { account, taken, spent, returned: total.cents, returns });
+        }
+        all
+    }
+
+    /// What is left to give back.
+    pub fn balance(&self) -> u64 {
+        self.taken.saturating_sub(self.spent).saturating_sub(self.returned)
+    }
+
+    /// Whether any of it has gone to this heir.
+    pub fn was_returned_to(&self, record: &AgencyRecord<impl BlockStore>, heir: &Address) -> bool {
+        !record.payments(&series(&self.account), heir).is_empty()
+    }
+
+    /// The order that gives the balance back, if there is one.
+    pub fn order(&self, heir: Address, minute: u32) -> Option<NamedOrder> {
+        let name = PaymentName { series: series(&self.account), ordinal: self.returns, approved: 1 };
+        let request = Hash(blake3::derive_key("kestrel 2027 return", &[Hash::from(name).0, heir.0].concat()));
+        Some(NamedOrder {
+            name,
+            order: Order { request, to: heir, amount: Amount::try_from(self.balance()).ok()?, minute },
+        })
+    }
+}
+
+fn series(account: &Address) -> Series {
+    Series(std::array::from_fn(|at| if at == 0 { KIND } else { account.0[at - 1] }))
+}
