@@ -198,12 +198,13 @@ def lost_books_pay_a_households_second_account(binary: Path, trigger: bool) -> t
             carry_list(office, kiosk)
         known_at_agency(office, "first", "second")
 
-        def pay(file: bytes | None = None) -> bytes:
+        def pay(file: bytes | None = None, confirm: str = "") -> bytes:
             file = file or done(office, "GET export/grants.csv?each=5000").body
-            done(office, "POST grants?programme=May&skip_faults=true", file)
+            done(office, f"POST grants?programme=May&skip_faults=true&confirm={confirm}", file)
             return file
 
-        file = pay()
+        # The first phone is held back as lost. Confirming pays no doubtful row.
+        file = pay(confirm="3-4")
         office.stop("agency")
         if trigger:
             (office.dir / "agency/office.sqlite").unlink()
@@ -227,7 +228,8 @@ def rounds_at_once_pay_an_account_and_its_heir(binary: Path, trigger: bool) -> t
         need(lambda: done(office, "POST closings", {"account": old, "heir": new}).json()["state"] == "closed", "close")
 
         def pay(number: int, payee: str) -> None:
-            done(office, f"POST grants?programme={number}&skip_faults=true", f"address,cents\n{payee},50\n".encode())
+            line = f"POST grants?programme={number}&skip_faults=true&even_if_repeated=true"
+            done(office, line, f"address,cents\n{payee},50\n".encode())
 
         for number in range(10):
             list(pool.map(pay, (number, number), (old, new)))

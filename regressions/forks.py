@@ -94,14 +94,8 @@ def agency_backup_while_the_ledger_is_away(binary, trigger):
 
         def grant(payee, programme):
             (mesh.folder / "grants.csv").write_text(f"address,cents\n{payee.address},5000\n")
-            need(
-                lambda: (
-                    not mesh.run(
-                        "grants", "grants.csv", "--programme", programme, "--data", agency.data, "--pay"
-                    ).returncode
-                ),
-                "grant",
-            )
+            words = ["grants", "grants.csv", "--programme", programme, "--data", agency.data, "--even-if-repeated"]
+            need(lambda: not mesh.run(*words, "--pay").returncode, "grant")
             return need(lambda: agency.call("history?direction=out&limit=1"), "history")["payments"][0]["id"]
 
         assert not mesh.run("mint", 100_000, "--name", "appeal", "--data", agency.data).returncode

@@ -35,7 +35,8 @@ def an_offices_file_is_misread(binary, trigger):
         fill, misread = enrol(office), []
         paths = sorted(FILES.glob("read/*.csv")) if trigger else [PLAIN]
         for path in paths:
-            done = office.grants(fill(path), "May food")
+            # One of the three is over ten times the others.
+            done = office.grants(fill(path), "May food", "--confirm", "1-50")
             if done.returncode != 0 or not re.search(r"to pay +3 grants +1375\.50", done.stdout):
                 misread.append(path.name)
         return paths and not misread, f"of {len(paths)} files, these were misread: {misread}"

@@ -3,6 +3,7 @@
 
 from pathlib import Path
 
+from agency_cases import final_money
 from books_disks import known_at_agency, paid_by
 from rigs.cases import CASES, case, main
 from rigs.console import carry_list, faults, register
@@ -54,7 +55,7 @@ def pay_from_a_float(office: Programme, pays: bool) -> str:
     address = register(office, "household", id_number="11111")
     carry_list(office)
     office.grant(["kiosk"], 100_000, "Float for the valley")
-    need(lambda: office.get("kiosk", "wallet")["money"]["final"] == 100_000, "float")
+    need(lambda: final_money(office, "kiosk") == 100_000, "float")
     office.start("household", "--light", near="kiosk")
     office.stop("kiosk")
     office.start("kiosk")

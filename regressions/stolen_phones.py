@@ -45,7 +45,7 @@ def one_stolen_phone_holds_up_all_compensation(binary: Path, trigger: bool) -> t
         office.start("old", "--light", near="stall")
         office.pay("old", "stall", 2000)
         office.pay("old", "other", 500)
-        need(lambda: office.get("other", "wallet")["money"]["balance"] == 5500, "second sale")
+        need(lambda: (office.get("other", "wallet").get("money") or {}).get("balance") == 5500, "second sale")
         office.stop("old", "stall", "other")
         for name in ("stall", "other"):
             office.start(name, "--light", near="kiosk")

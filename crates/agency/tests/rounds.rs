@@ -534,7 +534,7 @@ fn a_tenfold_amount_is_held_back_until_it_is_confirmed() {
     let (mut agency, file, held) = (Agency::new(), "{1},5, {2},50, {3},500,", Fault::UnusualAmount(50));
     agency.looks_for_mistakes = true;
     assert_eq!(agency.check("May", "{1},6, {2},50, {3},499,", "").0, run(&[2, 3, 4], &[], &[]));
-    assert_eq!(agency.pay(file, ""), run(&[3], &[], &[(2, held), (4, held)]));
-    assert_eq!(agency.pay(file, "4"), run(&[4], &[3], &[(2, held)]));
-    assert_eq!(agency.pay(file, ""), run(&[], &[3, 4], &[(2, held)]));
+    assert_eq!(agency.pay(file, ""), run(&[2, 3], &[], &[(4, held)]));
+    assert_eq!(agency.pay(file, ""), run(&[], &[2, 3], &[(4, held)]));
+    assert_eq!(agency.pay(file, "4"), run(&[4], &[2, 3], &[]));
 }

@@ -104,9 +104,9 @@ pub enum Fault {
         crate::spreadsheet::amount(*.0)
     )]
     PaidByKiosk(u64),
-    /// Its amount is far from this median of its file, in cents.
+    /// Its amount is far above this median of its file, in cents.
     #[error(
-        "held back, since the amount is at least ten times the file's median of {}, or at most a tenth of it",
+        "held back, since the amount is at least ten times the file's median of {}",
         crate::spreadsheet::amount(*.0)
     )]
     UnusualAmount(u64),

@@ -14,7 +14,7 @@ use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
-use super::{Fault, Grant, KioskPayments, Median, Name, Repeated};
+use super::{Concern, Fault, Grant, KioskPayments, Median, Name, Repeated};
 
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
@@ -146,7 +146,7 @@ impl Round {
     fn holds_on_row(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Vec<Fault> {
         let mut holds = Vec::new();
         if let Some(median) = self.median
-            && median.concern(row.amount).is_some()
+            && median.concern(row.amount) == Some(Concern::Large)
         {
             holds.push(Fault::UnusualAmount(median.0));
         }

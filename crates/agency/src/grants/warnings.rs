@@ -1,4 +1,4 @@
-//! What looks like a mistake. A row with an unusual amount, or that repeats another programme's, is held back too.
+//! What looks like a mistake. A row with a very large amount, or that repeats another programme's, is held back too.
 
 use std::collections::BTreeMap;
 use std::fmt;

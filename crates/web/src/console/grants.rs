@@ -62,7 +62,7 @@ pub(super) struct DryRun {
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,
-    /// What looks like a mistake. The rows of `large`, `small` and `repeat` are held back too, and the others would be paid.
+    /// What looks like a mistake. The rows of `large` and `repeat` are held back too, and the others would be paid.
     warnings: Vec<Oddity>,
     /// How many of the grants that are due would go to accounts that the register lacks, if it has any.
     strangers: usize,

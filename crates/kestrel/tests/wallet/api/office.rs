@@ -83,6 +83,8 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.file("get /v1/export/balances.csv", json!({}));
     let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
     api.post("recalls", recall, 200);
+    assert_eq!(api.get("returns", 200)["count"], 0);
+    api.post("returns", json!({ "account": stall, "heir": stall, "cents": 1 }), 422);
     api.put("books", json!({ "currency": "kes" }), 200);
     let backup = api.send(api.request("get /v1/books/backup"), 200).0.bytes().unwrap().to_vec();
     api.send(api.request("get /v1/books/backup").body(backup.clone()), 200);
