@@ -87,6 +87,39 @@ describe("the books", { concurrency: 3 }, () => {
     assert.equal((await office.agency.call("console")).money.reserve, 98_000);
   });
 
+  test("a round that repeats another is paid only once a person has said that it is new", async (t) => {
+    const office = await withTwins(t);
+    const { desk } = office;
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await sees(desk, ".grants .note.good", "All are paid");
+    await office.checkRound("Rations", "20", "0");
+    await sees(desk, ".grants td", "another programme has paid this account");
+    assert.equal(await desk.getByRole("button", { name: /^Pay .?20\.00/ }).count(), 0);
+    await click(desk, "Yes, this is a new round");
+    await click(desk, /^Pay .?20\.00/);
+    await sees(desk, ".grants .note.good", "All are paid");
+    assert.equal((await office.agency.call("console")).money.reserve, 96_000);
+  });
+
+  test("the Closings page gives a recalled balance to the address that is typed", async (t) => {
+    const office = await withTwins(t);
+    const [account, heir] = ["first", "second"].map((name) => office.rig.run(`key address --key ${name}.key`));
+    const [{ desk }, orders] = [office, []];
+    // A regression case has the node's side, which needs a cut-off kiosk.
+    await desk.route("**/v1/returns", (route) => {
+      const order = route.request().postDataJSON();
+      if (order) orders.push(order);
+      return route.fulfill({ json: order ? { new: true, saved: true } : { count: 1, accounts: [{ account, taken: 5000, spent: 2000, returned: 0, balance: 3000 }] } });
+    });
+    await click(desk, "Closings");
+    await click(desk, /^Give back .?30\.00/);
+    await desk.getByLabel("The owner’s new address").fill(heir);
+    await click(desk.locator(".returns form"), /^Give back/);
+    await sees(desk, ".returns .note.good", "given back");
+    assert.deepEqual(orders, [{ account, heir, cents: 3000 }]);
+  });
+
   test("a clerk is told that second details are not kept, and Reports shows what a round paid", async (t) => {
     const office = await withTwins(t);
     const { desk } = office;

@@ -203,8 +203,8 @@ def order_is_carried_out_again_after_a_kill(binary: Path, trigger: bool) -> tupl
 
 @case
 def resumed_closing_undoes_its_correction(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A closing waits for a ledger that has no notaries, and a second corrects its heir. With the trigger the node is killed
-    while the call of the first still waits."""
+    """A closing waits for a ledger that has no notaries, and a second corrects its heir. With the trigger
+    the node is killed while the call of the first still waits."""
     with Programme(binary) as office:
         old, wrong, right = (office.enrol(name) for name in ("old", "wrong", "right"))
         known_at_agency(office, "old", "wrong", "right")

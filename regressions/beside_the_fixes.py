@@ -152,6 +152,8 @@ def stall_behind_a_closed_relay_accepts_spent_money(binary: Path, trigger: bool)
         copy.start()
         agency.see_final(copy.pay(agency, GRANT - 1))
         copy.kill()
+        # What the agency has been paid is owed, so it needs a cent of its own.
+        need(lambda: not mesh.run("mint", 1, "--name", "cent", "--data", agency.data).returncode, "mint")
         stall.see_final(agency.pay(stall, 1))
         mesh.cut("A-L")
         time.sleep(60)

@@ -117,7 +117,7 @@ def late_send_and_its_grant_go_unnoticed_in_a_round(binary: Path, trigger: bool)
         # Confirming a row that is held back for another reason decides nothing about the send.
         top_up = f"address,cents,reference\n{office.address('stall')},100,more\n"
         office.grants(top_up, "May food", "--pay", "--confirm", "2").check_returncode()
-        faults = done(office, "POST grants/check?programme=June", full.encode()).json()["faults"]
+        faults = done(office, "POST grants/check?programme=June&even_if_repeated=true", full.encode()).json()["faults"]
         held = [(fault["code"], fault["paid"]) for fault in faults]
         office.grants(less if held else full, "June", "--pay", "--confirm", "2").check_returncode()
         office.grants(full, "Winter", "--pay").check_returncode()
@@ -157,7 +157,7 @@ def settled_overpayment_still_holds_a_row(binary: Path, trigger: bool) -> tuple[
         held = need(lambda: owed(office), "cash-out")
         decide_held(office, settled=True)
         file = f"address,cents\n{stall},5000\n".encode()
-        faults = done(office, "POST grants/check?programme=June", file).json()["faults"]
+        faults = done(office, "POST grants/check?programme=June&even_if_repeated=true", file).json()["faults"]
         return not faults, f"it was held as {held}, and the next round says {faults}"
 
 
@@ -170,7 +170,7 @@ def overpayment_is_asked_for_twice(binary: Path, trigger: bool) -> tuple[bool, s
         lowered = f"address,cents,reference\n{stall},3000,more\n"
         office.grants(lowered, "May food" if trigger else "June", "--pay", "--confirm", "2").check_returncode()
         file = f"address,cents\n{stall},5000\n".encode()
-        faults = done(office, "POST grants/check?programme=Winter", file).json()["faults"]
+        faults = done(office, "POST grants/check?programme=Winter&even_if_repeated=true", file).json()["faults"]
         return not faults, f"the next round says {faults}"
 
 
