@@ -335,7 +335,8 @@ fn programmes_with_different_dates_each_pay() {
     for (programme, rows) in
         [("Food 1 11", 1), ("Food 11 1", 1), ("food1  11", 0), ("Große Flut", 1), ("GROSSE FLUT", 0)]
     {
-        let said = machine.run(&format!("kestrel grants food.csv --programme '{programme}' --data net/all --pay"));
+        let flags = "--data net/all --even-if-repeated --pay";
+        let said = machine.run(&format!("kestrel grants food.csv --programme '{programme}' {flags}"));
         assert!(said.contains(&format!("Paid {rows} grants")), "{programme}: {said}");
     }
 }

@@ -80,8 +80,9 @@ fn a_retyped_name_or_reference_pays_nothing_even_after_a_lost_disk() {
     assert_eq!(machine.get("net/all", "programmes")["programmes"][0]["name"], "Aide février");
 
     machine.run(&at_agency("programmes --create 'Aide fevrier' --even-if-similar"));
-    let said = machine.run(&machine.round("Aide fevrier", &[(1, 50, "")]));
-    assert!(said.contains("Warning: this programme has paid nothing yet"), "{said}");
+    let repeat = machine.round("Aide fevrier", &[(1, 50, "")]);
+    machine.refuses(&repeat, "line 2: held back, since another programme");
+    machine.run(&format!("{repeat} --even-if-repeated"));
     assert_eq!(machine.final_grants(), [vec![50, 50], vec![50, 70], vec![]]);
 }
 

@@ -30,14 +30,17 @@ pub(super) fn examine_the_pin(api: &mut Examiner) {
 pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     let mut town = Town::new();
     std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
-    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,all,1,0,4,1\n");
-    town.run("forge trace.csv net --keys 0,1 --certify 0");
+    town.write(
+        "trace.csv",
+        "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,all,1,0,4,1\n0,all,0,2,6,0\n0,far,2,1,1,0\n",
+    );
+    town.run("forge trace.csv net --keys 0,1,3 --certify 0");
     let ledger = format!("{}:{}", own_host(), rand::random_range(20_000..30_000));
     let files = "--network net/network.json --key net/keys/ledger.key --data net/ledger";
     town.nodes.push(Process::start(&mut town.command(&format!("ledger {files} --listen {ledger} --api {ledger}"))));
     let agency = town.start("agency", &format!("key = 'net/keys/0.key'\ndata = 'net/all'\nledger = ['{ledger}']"));
     let (mut api, stall) =
-        (Examiner::new(agency, town.read("net/all/api-token")), town.run("key address --key net/keys/1.key"));
+        (Examiner::new(agency.clone(), town.read("net/all/api-token")), town.run("key address --key net/keys/1.key"));
     PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
 
     let address = town.run("key new --key kiosk.key");
@@ -81,10 +84,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.file("get /v1/export/statement.csv", json!({}));
     api.get("export/statement.csv?from=9&until=5", 422);
     api.file("get /v1/export/balances.csv", json!({}));
-    let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
-    api.post("recalls", recall, 200);
-    assert_eq!(api.get("returns", 200)["count"], 0);
-    api.post("returns", json!({ "account": stall, "heir": stall, "cents": 1 }), 422);
+    examine_a_recall(&mut api, &mut town, &agency, &stall);
     api.put("books", json!({ "currency": "kes" }), 200);
     let backup = api.send(api.request("get /v1/books/backup"), 200).0.bytes().unwrap().to_vec();
     api.send(api.request("get /v1/books/backup").body(backup.clone()), 200);
@@ -95,6 +95,22 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     examine_periods(&mut api, &town);
     examine_the_staff(&mut api);
     &api.untried & &kiosk.untried
+}
+
+/// Account 2 has not collected its grant, and has paid a cent on a side that comes in reach only afterwards.
+fn examine_a_recall(api: &mut Examiner, town: &mut Town, agency: &str, heir: &str) {
+    let recall = api.post("recalls/check", json!({ "before": u32::MAX }), 200)["next"].take();
+    let account = api.post("recalls", recall, 200)["accounts"][0].take();
+    PATIENCE.until(|| api.get("closings", 200)["closings"][0]["forwarded"] == 6);
+    let order = json!({ "account": account, "heir": heir, "cents": 5 });
+    api.post("returns", order.clone(), 422);
+    town.start("far", &format!("key = 'net/keys/3.key'\ndata = 'net/far'\npeer = ['{agency}']"));
+    PATIENCE.until(|| {
+        let listed = api.request("get /v1/returns").send().unwrap();
+        listed.json::<Value>().unwrap()["count"] == 1
+    });
+    assert_eq!(api.get("returns", 200)["accounts"][0]["balance"], 5);
+    assert_eq!(api.post("returns", order, 200)["new"], true);
 }
 
 fn examine_periods(api: &mut Examiner, town: &Town) {
