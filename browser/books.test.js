@@ -102,7 +102,7 @@ describe("the books", { concurrency: 3 }, () => {
     assert.equal((await office.agency.call("console")).money.reserve, 96_000);
   });
 
-  test("the Closings page gives a recalled balance to the address that is typed", async (t) => {
+  test("the page of closings gives a recalled balance to the address that is typed", async (t) => {
     const office = await withTwins(t);
     const [account, heir] = ["first", "second"].map((name) => office.rig.run(`key address --key ${name}.key`));
     const [{ desk }, orders] = [office, []];
@@ -112,7 +112,7 @@ describe("the books", { concurrency: 3 }, () => {
       if (order) orders.push(order);
       return route.fulfill({ json: order ? { new: true, saved: true } : { count: 1, accounts: [{ account, taken: 5000, spent: 2000, returned: 0, balance: 3000 }] } });
     });
-    await click(desk, "Closings");
+    await click(desk, "Close accounts");
     await click(desk, /^Give back .?30\.00/);
     await desk.getByLabel("The owner’s new address").fill(heir);
     await click(desk.locator(".returns form"), /^Give back/);

@@ -2,10 +2,12 @@
 //!
 //! It may as well be the next round of a weekly programme. Only a person can tell, so the rows that match are held back.
 
+use std::collections::BTreeMap;
+
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
-use super::{Grant, Kind, Name};
+use super::{Fault, Grant, Kind, Name};
 
 /// A payment counts as recent for so many minutes.
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
@@ -21,9 +23,10 @@ pub struct Repeated {
 }
 
 impl Repeated {
-    /// The payees and amounts that stand for a file in [`Self::find`].
-    pub fn sample(grants: &[Grant]) -> Vec<(Address, Amount)> {
-        grants.iter().step_by(1 + grants.len() / SAMPLE).map(|row| (row.to, row.amount)).collect()
+    /// The payees and amounts that stand for a file in [`Self::find`]. The rows that the register leaves out of every round do not.
+    pub fn sample(grants: &[Grant], held_back: &BTreeMap<Address, Fault>) -> Vec<(Address, Amount)> {
+        let rows = Vec::from_iter(grants.iter().filter(|row| !held_back.contains_key(&row.to)));
+        rows.iter().step_by(1 + rows.len() / SAMPLE).map(|row| (row.to, row.amount)).collect()
     }
 
     /// The rows that `programme` has paid count too, so paying some of a file ends no hold on the others.
@@ -34,6 +37,7 @@ impl Repeated {
         minute: u32,
     ) -> Self {
         let mut repeated = Self { payers: Vec::new(), minute };
+        let sample = Vec::from_iter(sample.iter().filter(|(to, _)| record.lattice.enrolled(to).is_some()));
         let mut others = record.totals();
         others.retain(|series, total| Kind::Programme.includes(series) && repeated.is_recent(total.last_minute));
         others.remove(&programme.series());

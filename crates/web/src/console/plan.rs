@@ -211,7 +211,8 @@ impl Judge {
 
     /// Has it hold back unusual amounts too, and the rows that repeat another programme's. It must have the whole file.
     async fn look_for_mistakes(&mut self, console: &Console, even_if_repeated: bool) -> Result<(), Problem> {
-        let (round, sample) = (Arc::make_mut(&mut self.round), Repeated::sample(&self.grants));
+        let round = Arc::make_mut(&mut self.round);
+        let sample = Repeated::sample(&self.grants, &round.held_back);
         round.median = Median::of(&self.grants);
         if !even_if_repeated {
             let (programme, minute) = (round.programme.clone(), round.minute);
