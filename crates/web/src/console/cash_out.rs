@@ -220,7 +220,11 @@ pub(super) async fn retire(
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
     if let Some(number) = wanted.copy_of {
-        LostBatch::of(&console, number).await?.approve(&console, &headers, wanted.shown.as_deref()).await?;
+        let (Batch { tag, .. }, _) = console.final_batch(number).await?;
+        let is_done = job.is_repeat() && console.office.books(move |books, _| books.has_batch(tag)).await?;
+        if !is_done {
+            LostBatch::of(&console, number).await?.approve(&console, &headers, wanted.shown.as_deref()).await?;
+        }
         return list(State(console)).await;
     }
     let owed = console.owed_now().await?;

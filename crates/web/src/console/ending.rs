@@ -97,7 +97,10 @@ pub(super) async fn recall(
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the ledger is not in reach").code("not-ready"));
         }
         let mut waiting = device.ordered_closings();
-        waiting.retain(|account, (_, state)| !state.is_dropped() && !(job.is_repeat() && wanted.contains(account)));
+        waiting.retain(|_, (_, state)| !state.is_dropped());
+        if job.is_repeat() {
+            waiting.retain(|account, _| !wanted.contains(account));
+        }
         if device.halt().is_some() || waiting.len() + wanted.len() > MOST_AT_ONCE {
             return Err(refuse("the ledger must be in reach, and first carry out the orders that wait", "orders-wait"));
         }
