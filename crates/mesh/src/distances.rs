@@ -1,0 +1,265 @@
+//! How far each kind of node is said to be, and so which link an ask takes.
+//!
+//! It is a distance-vector protocol with split horizon and hold-down, as RIP is. A device that finds its distance counting to
+//! infinity claims none for a few seconds, which ends the count in a few messages.
+//!
+//! **Invariant.** A device tells each neighbour one more than the least that the others have told it, so a liar can lower a
+//! distance but not raise one. A liar can provoke hold-downs, but they are rationed, and a claim outlasts them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rate::{Bucket, Rate};
+use crate::timer::{Clock, Timer};
+use crate::{LinkId, Neighbour, Tier};
+
+const INFINITE: u8 = 65;
+/// A distance that has risen so many times in a run is most likely counting to infinity.
+const COUNTING_RISES: u32 = 3;
+const HOLD_DOWNS: Rate = Rate::new(2, 60_000);
+/// By how much a distance on a link may rise. It can fall only as far as it has risen, so this bounds what flapping costs.
+const RISES: Rate = Rate::new(8 * INFINITE as u32, 4_000);
+/// A phone that has moved is likely to move again.
+const MOVING: Surcharge = Surcharge { links: 12, up_to: 32 };
+/// A closed key relays only as a last resort.
+const CLOSED: Surcharge = Surcharge { links: 32, up_to: 40 };
+
+/// The links to the nearest node of each [`Tier`], in that order. More than 64 means that there is none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Distances(pub [u8; 3]);
+
+/// The links that lead to one tier.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Ways {
+    first: Option<LinkId>,
+    second: Option<LinkId>,
+    /// All whose neighbours claim a distance.
+    pub claiming: Vec<LinkId>,
+}
+
+/// One device's distances.
+#[derive(Default)]
+pub(crate) struct Router {
+    links: BTreeMap<LinkId, Link>,
+    targets: [Target; 3],
+    own: Option<Tier>,
+    is_moving: bool,
+    /// Whether the ways must be chosen again.
+    has_news: bool,
+}
+
+struct Link {
+    neighbour: Neighbour,
+    claimed: Distances,
+    told: Distances,
+    told_at: Option<Duration>,
+    rises: [Bucket; 3],
+    /// When it last brought a full answer, for each tier.
+    answered_at: [Option<Duration>; 3],
+}
+
+/// What is known of one tier.
+#[derive(Default)]
+struct Target {
+    ways: Ways,
+    distance: Option<u8>,
+    /// The link with the least distance, and what is told to that link.
+    nearest: Option<LinkId>,
+    runner_up: Option<u8>,
+    lost_at: Option<Duration>,
+    rises: u32,
+    rose_at: Duration,
+    held_down_at: Option<Duration>,
+    hold_downs: Bucket,
+    detour: Option<(LinkId, Duration)>,
+}
+
+/// Extra links that make a way less attractive. They stop short of infinity, so that they do not hide a node.
+struct Surcharge {
+    links: u8,
+    up_to: u8,
+}
+
+impl Distances {
+    /// No node is in reach.
+    pub const NONE: Self = Self([INFINITE; 3]);
+}
+
+impl Ways {
+    /// The next hop of what has come by the link `except`.
+    pub fn next_hop(&self, except: Option<LinkId>) -> Option<LinkId> {
+        if self.first == except { self.second } else { self.first }
+    }
+}
+
+impl Router {
+    pub fn link_up(&mut self, id: LinkId, neighbour: Neighbour) {
+        let (claimed, told) = (Distances::NONE, Distances::NONE);
+        let (rises, answered_at) = Default::default();
+        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises, answered_at });
+    }
+
+    pub fn link_down(&mut self, id: LinkId) {
+        self.links.remove(&id);
+        self.has_news = true;
+    }
+
+    pub fn hear(&mut self, id: LinkId, distances: Distances) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.claimed = distances;
+            self.has_news = true;
+        }
+    }
+
+    pub fn set_own(&mut self, own: Option<Tier>) {
+        (self.own, self.has_news) = (own, true);
+    }
+
+    pub fn set_moving(&mut self, is_moving: bool) {
+        self.is_moving = is_moving;
+    }
+
+    /// A link has brought a full answer. If that was to an ask which came at `widened_ask_at` and was then widened, and the
+    /// usual next hop has brought none in that time, the link takes its place for a while.
+    pub fn note_answer(&mut self, now: Duration, id: LinkId, tier: Tier, widened_ask_at: Option<Duration>) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.answered_at[tier as usize] = Some(now);
+        let (target, Some(asked_at)) = (&mut self.targets[tier as usize], widened_ask_at) else { return };
+        let usual = target.ways.first.and_then(|first| self.links.get(&first));
+        if usual.is_some_and(|usual| usual.answered_at[tier as usize] < Some(asked_at)) {
+            target.detour = Some((id, now));
+            self.has_news = true;
+        }
+    }
+
+    pub fn ways(&self, tier: Tier) -> &Ways {
+        &self.targets[tier as usize].ways
+    }
+
+    pub fn distance(&self, tier: Tier) -> Option<u8> {
+        self.targets[tier as usize].distance
+    }
+
+    /// Whether such a node is said to be in reach, or was a moment ago.
+    pub fn is_claimed(&self, tier: Tier) -> bool {
+        let target = &self.targets[tier as usize];
+        target.distance.is_some() || target.lost_at.is_some()
+    }
+
+    /// Takes in all news and timers. Returns whether any ways have changed.
+    pub fn review(&mut self, clock: &mut Clock) -> bool {
+        for target in &mut self.targets {
+            if target.detour.is_some_and(|(_, since)| clock.is_older(Timer::Detour, since)) {
+                (target.detour, self.has_news) = (None, true);
+            }
+        }
+        let mut has_changed = false;
+        if std::mem::take(&mut self.has_news) {
+            for tier in Tier::ALL {
+                has_changed |= self.choose(clock, tier);
+            }
+        }
+        for target in &mut self.targets {
+            target.lost_at.take_if(|at| clock.expired(Timer::Claim, *at));
+            target.held_down_at.take_if(|at| clock.expired(Timer::HoldDown, *at));
+        }
+        has_changed
+    }
+
+    fn choose(&mut self, clock: &Clock, tier: Tier) -> bool {
+        let target = &mut self.targets[tier as usize];
+        // Among equals the present next hop stays, since each change sends the waiting asks again.
+        let offers = self.links.iter().filter_map(|(id, link)| Some((link.distance(tier)?, *id)));
+        let mut offers = Vec::from_iter(offers);
+        offers.sort_by_key(|(links, id)| (*links, Some(*id) != target.ways.first, Some(*id) != target.ways.second));
+        target.nearest = offers.first().map(|(_, id)| *id);
+        target.runner_up = offers.get(1).map(|(links, _)| *links);
+        let distance = if self.own >= Some(tier) { Some(0) } else { offers.first().map(|(links, _)| *links) };
+        target.follow(clock, distance);
+
+        let mut claiming = Vec::from_iter(offers.iter().map(|(_, id)| *id));
+        claiming.sort_by_key(|id| target.detour.is_none_or(|(detour, _)| detour != *id));
+        let (first, second) = (claiming.first().copied(), claiming.get(1).copied());
+        claiming.sort();
+        let ways = Ways { first, second, claiming };
+        let has_changed = ways != target.ways;
+        target.ways = ways;
+        has_changed
+    }
+
+    /// The announcement that is due on a link. Only a rise is ever held back for long.
+    pub fn take_due(&mut self, clock: &mut Clock, id: LinkId) -> Option<Distances> {
+        let mut next = Distances(Tier::ALL.map(|tier| self.offer(tier, id)));
+        let link = self.links.get_mut(&id)?;
+        let mut gap = Timer::AnnounceShorter;
+        for ((next, told), rises) in next.0.iter_mut().zip(link.told.0).zip(link.rises) {
+            if *next > told && !clock.reached(rises.ready_at(RISES)) {
+                *next = told;
+            }
+            if *next > told || (told == INFINITE && *next < told) {
+                gap = Timer::Announce;
+            }
+        }
+        if next == link.told || link.told_at.is_some_and(|at| !clock.expired(gap, at)) {
+            return None;
+        }
+        for ((next, told), rises) in next.0.iter().zip(link.told.0).zip(&mut link.rises) {
+            rises.spend(RISES, clock.now, next.saturating_sub(told).into());
+        }
+        (link.told, link.told_at) = (next, Some(clock.now));
+        Some(next)
+    }
+
+    /// The distance that a neighbour should be told.
+    fn offer(&self, tier: Tier, to: LinkId) -> u8 {
+        let target = &self.targets[tier as usize];
+        if self.own >= Some(tier) {
+            return 0;
+        }
+        match if target.nearest == Some(to) { target.runner_up } else { target.distance } {
+            Some(_) if target.held_down_at.is_some() => INFINITE,
+            Some(links) if self.is_moving => MOVING.add_to(links),
+            Some(links) => links,
+            None => INFINITE,
+        }
+    }
+}
+
+impl Link {
+    /// This device's distance by this link.
+    fn distance(&self, tier: Tier) -> Option<u8> {
+        let links = self.claimed.0[tier as usize].saturating_add(1);
+        match self.neighbour {
+            _ if links >= INFINITE => None,
+            Neighbour::Open => Some(links),
+            Neighbour::Closed => Some(CLOSED.add_to(links)),
+        }
+    }
+}
+
+impl Target {
+    fn follow(&mut self, clock: &Clock, distance: Option<u8>) {
+        let has_risen = distance.unwrap_or(INFINITE) > self.distance.unwrap_or(INFINITE);
+        self.distance = distance;
+        if !has_risen {
+            return;
+        }
+        self.rises = if clock.is_older(Timer::HoldDown, self.rose_at) { 1 } else { self.rises + 1 };
+        self.rose_at = clock.now;
+        if distance.is_none() {
+            self.lost_at = Some(clock.now);
+        }
+        let is_losing = distance.is_none() || self.rises >= COUNTING_RISES;
+        if is_losing && self.held_down_at.is_none() && self.hold_downs.take(HOLD_DOWNS, clock.now) {
+            self.held_down_at = Some(clock.now);
+        }
+    }
+}
+
+impl Surcharge {
+    fn add_to(&self, links: u8) -> u8 {
+        (links + self.links).min(self.up_to).max(links)
+    }
+}

@@ -1,0 +1,4 @@
+//! The transport alone, in a deterministic simulation.
+
+mod crowds;
+mod sim;
