@@ -15,6 +15,7 @@ use crate::rate::Bucket;
 use crate::search::{INSISTING_ROUND, Key, LAST_ROUND, Search, WIDEST_ROUND};
 use crate::table::{Event, Table};
 use crate::timer::{Clock, Timer};
+use crate::wire::Stream;
 use crate::{Answer, Ask, Asker, Digest, Host, Kind, Question, Renewal, Tier};
 
 const WIDENINGS: [Timer; WIDEST_ROUND as usize] = [Timer::WidenTo1, Timer::WidenTo4, Timer::WidenTo16, Timer::WidenTo64];
@@ -50,6 +51,8 @@ pub(crate) struct Asking {
     open: BTreeMap<Kind, Open>,
     paces: BTreeMap<Kind, Bucket>,
     serial: u64,
+    /// For each tier, whether such a node has given a full answer since it came in reach.
+    has_answered: [bool; 3],
     pub heard: Vec<Heard>,
 }
 
@@ -58,11 +61,12 @@ struct Open {
     digest: Digest,
     /// When it was asked, until the wallet has had a full answer or been told of silence.
     waiting_since: Option<Duration>,
-    /// Since when a node has been claimed, and has given no full answer.
+    /// From when silence counts, while a node is claimed and has given no full answer.
     searching_since: Option<Duration>,
     /// When a node first held it, since the last full answer.
     held_since: Option<Duration>,
     signed: Option<Signed>,
+    has_been_signed: bool,
     sign_at: Duration,
     /// How many asks in a row have ended soon after they were signed.
     losses: u32,
@@ -82,7 +86,7 @@ struct Signed {
 impl Asking {
     pub fn new(me: Asker, seed: &[u8; 32]) -> Self {
         let random = blake3::Hasher::new_derive_key("kestrel 2027 mesh randomness").update(seed).finalize_xof();
-        Self { me, random, open: BTreeMap::new(), paces: BTreeMap::new(), serial: 0, heard: Vec::new() }
+        Self { me, random, open: BTreeMap::new(), paces: BTreeMap::new(), serial: 0, has_answered: [false; 3], heard: Vec::new() }
     }
 
     pub fn ask(&mut self, now: Duration, table: &mut Table, kind: Kind, needs: Tier, body: Vec<u8>) -> Digest {
@@ -90,7 +94,7 @@ impl Asking {
         let question = Question { asker: self.me, kind, needs, challenge: self.draw(), body };
         let (digest, waiting_since) = (question.digest(), Some(now));
         let (searching_since, held_since, signed) = (None, None, None);
-        let open = Open { question, digest, waiting_since, searching_since, held_since, signed, sign_at: now, losses: 0 };
+        let open = Open { question, digest, waiting_since, searching_since, held_since, signed, has_been_signed: false, sign_at: now, losses: 0 };
         self.open.insert(kind, open);
         digest
     }
@@ -107,6 +111,7 @@ impl Asking {
                 Event::Answer(kind, answer) => {
                     let Some(open) = self.open.get_mut(&kind) else { continue };
                     open.note_answer(now, &answer);
+                    self.has_answered[open.question.needs as usize] |= !answer.is_held;
                     let question = open.digest;
                     if !answer.is_held && !kind.stands() {
                         self.open.remove(&kind);
@@ -121,6 +126,9 @@ impl Asking {
 
     pub fn poll(&mut self, clock: &mut Clock, host: &mut dyn Host, table: &mut Table, router: &Router, hears_ledger: bool) {
         self.take_events(clock.now, table);
+        for tier in Tier::ALL {
+            self.has_answered[tier as usize] &= router.is_claimed(tier);
+        }
         for (kind, mut open) in std::mem::take(&mut self.open) {
             let needs = open.question.needs;
             let is_reachable = router.is_claimed(needs) || kind == Kind::LostChain;
@@ -163,7 +171,14 @@ impl Asking {
         let [jitter] = self.draw();
         let refresh_at = now + Timer::Refresh.period() - Timer::Refresh.period() * u32::from(jitter) / 1024;
         open.signed = Some(Signed { secret, at: now, refresh_at, round: 0, round_at: now, is_held: false, is_settled: false });
-        open.searching_since.get_or_insert(now);
+        // After a start, a heal or a lost link, all the phones around ask at once. Nobody stands waiting for those answers.
+        let is_in_crowd = open.has_been_signed || !self.has_answered[open.question.needs as usize];
+        let mut patience = Duration::ZERO;
+        if is_in_crowd && kind.stream() != Stream::Urgent {
+            patience = Timer::Crowd.period() + Timer::Crowd.period() * u32::from(jitter) / 256;
+        }
+        open.searching_since.get_or_insert(now + patience);
+        open.has_been_signed = true;
     }
 
     fn slot(&self, kind: Kind) -> Slot {

@@ -18,6 +18,8 @@ pub enum Timer {
     WidenTo64,
     /// An asker first widens no sooner than this for each link that the nearest node is said to be away.
     LinkRoundTrip,
+    /// A watch, head or page that is likely one of a crowd widens later by this, or by up to twice this.
+    Crowd,
     /// How long a node may hold an ask while heartbeats come, before the asker looks beyond it.
     Held,
     /// An asker renews an unanswered ask this often.
@@ -63,6 +65,7 @@ impl Timer {
             Self::WidenTo16 => 10_000,
             Self::WidenTo64 => 30_000,
             Self::LinkRoundTrip => 150,
+            Self::Crowd => 20_000,
             Self::Held => 45_000,
             Self::Renew => 100_000,
             Self::Unanswered | Self::Detour => 300_000,

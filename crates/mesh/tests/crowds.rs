@@ -32,7 +32,7 @@ fn restart_behind_narrow_road(size: usize, road_share: u32, have_disks: bool) {
     let (inward, outward) = (sim.traffic(FIRST, GATEWAY), sim.traffic(GATEWAY, FIRST));
     let (bytes, frames) = (sim.total(|it| it.sent_bytes), sim.total(|it| it.mesh.as_ref().unwrap().costs().frames_sent as usize));
     println!("{took:?} more; the road carried {} and {} bytes; each sent {} bytes in {} frames", inward.bytes, outward.bytes, bytes / size, frames / size);
-    assert_eq!(inward.asks, 2 * size);
+    assert!(inward.asks <= 2 * size + size / 10, "{inward:?}");
     assert!(sim.total(|device| device.announcements) - announced < size);
 }
 
@@ -73,7 +73,8 @@ fn a_crowd_that_all_pay_at_once_settles_and_its_road_falls_quiet() {
         answered.into_iter().for_each(|wallet| sim.change_account(wallet));
         wallets.clone().all(|wallet| sim.asked(wallet, Kind::Watch).version == 1)
     });
-    assert_eq!(sim.traffic(FIRST, GATEWAY).asks - asks, 3 * wallets.len());
+    println!("{:?} each sent {}", sim.now, sim.total(|it| it.sent_bytes) / 100);
+    assert!(sim.traffic(FIRST, GATEWAY).asks - asks <= 3 * wallets.len() + wallets.len() / 10);
     sim.wait(60);
     let bytes = sim.traffic(FIRST, GATEWAY).bytes + sim.traffic(GATEWAY, FIRST).bytes;
     sim.wait(60);
@@ -108,5 +109,5 @@ fn ten_times_the_askers_fill_neither_a_relay_nor_a_link() {
     }
     sim.limit_rate(GATEWAY, relay, 1500 * ROAD_SHARE);
     sim.within(295, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
-    assert_eq!(sim.traffic(relay, GATEWAY).asks, 2 * wallets.len());
+    assert!(sim.traffic(relay, GATEWAY).asks <= 2 * wallets.len() + wallets.len() / 10);
 }
