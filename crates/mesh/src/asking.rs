@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::budgets::OWN_ASKS;
+use crate::crowd::Crowd;
 use crate::distances::Router;
 use crate::entry::{Age, Slot};
 use crate::planted::Bug;
@@ -75,6 +76,7 @@ struct Open {
 /// The ask that is in the table.
 struct Signed {
     secret: Key,
+    jitter: u8,
     at: Duration,
     refresh_at: Duration,
     round: u8,
@@ -145,7 +147,7 @@ impl Asking {
             } else {
                 (open.searching_since, open.held_since) = (None, None);
             }
-            if let Some(search) = open.widen(clock, router.distance(needs), hears_ledger) {
+            if let Some(search) = open.widen(clock, router.distance(needs), &table.crowd, hears_ledger) {
                 table.widen_own(clock.now, self.slot(kind), search);
             }
             self.open.insert(kind, open);
@@ -170,12 +172,12 @@ impl Asking {
         // Phones that have started together must not refresh together.
         let [jitter] = self.draw();
         let refresh_at = now + Timer::Refresh.period() - Timer::Refresh.period() * u32::from(jitter) / 1024;
-        open.signed = Some(Signed { secret, at: now, refresh_at, round: 0, round_at: now, is_held: false, is_settled: false });
+        open.signed = Some(Signed { secret, jitter, at: now, refresh_at, round: 0, round_at: now, is_held: false, is_settled: false });
         // After a start, a heal or a lost link, all the phones around ask at once. Nobody stands waiting for those answers.
         let is_in_crowd = open.has_been_signed || !self.has_answered[open.question.needs as usize];
         let mut patience = Duration::ZERO;
         if is_in_crowd && kind.stream() != Stream::Urgent {
-            patience = Timer::Crowd.period() + Timer::Crowd.period() * u32::from(jitter) / 256;
+            patience = Timer::ColdStart.jittered(jitter);
         }
         open.searching_since.get_or_insert(now + patience);
         open.has_been_signed = true;
@@ -232,9 +234,9 @@ impl Open {
     }
 
     /// Begins the rounds that are due, and returns the last of them.
-    fn widen(&mut self, clock: &mut Clock, distance: Option<u8>, hears_ledger: bool) -> Option<Search> {
+    fn widen(&mut self, clock: &mut Clock, distance: Option<u8>, crowd: &Crowd, hears_ledger: bool) -> Option<Search> {
         let mut search = None;
-        while let Some((round, due_at)) = self.next_round(distance, hears_ledger) {
+        while let Some((round, due_at)) = self.next_round(distance, crowd, hears_ledger) {
             if !clock.reached(due_at) {
                 break;
             }
@@ -245,7 +247,7 @@ impl Open {
         search
     }
 
-    fn next_round(&self, distance: Option<u8>, hears_ledger: bool) -> Option<(u8, Duration)> {
+    fn next_round(&self, distance: Option<u8>, crowd: &Crowd, hears_ledger: bool) -> Option<(u8, Duration)> {
         let signed = self.signed.as_ref().filter(|signed| !signed.is_settled && signed.round < LAST_ROUND)?;
         if signed.is_held && signed.round < INSISTING_ROUND {
             return if hears_ledger { Some((INSISTING_ROUND, self.held_since? + Timer::Held.period())) } else { None };
@@ -254,6 +256,12 @@ impl Open {
             return Some((signed.round + 1, signed.round_at + Timer::Renew.period()));
         };
         let round_trip = Timer::LinkRoundTrip.period() * u32::from(distance.unwrap_or(0));
-        Some((signed.round + 1, self.searching_since? + silence.period().max(round_trip)))
+        // Those who have asked together must not all go beyond their neighbours before any has heard the others.
+        let silence = if *silence == Timer::WidenTo4 { silence.jittered(signed.jitter) } else { silence.period() };
+        let due_at = self.searching_since? + silence.max(round_trip);
+        if signed.round == 0 && self.question.kind.stream() == Stream::Urgent {
+            return Some((1, due_at));
+        }
+        Some((signed.round + 1, crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period())))
     }
 }

@@ -80,7 +80,7 @@ impl Limits {
     pub const fn of(stream: Stream) -> Self {
         match stream {
             Stream::Urgent => Self { window: 128, asks: 512, bytes: 512 << 10, copies: Rate::new(4 << 10, 1) },
-            Stream::Routine => Self { window: 256, asks: 8192, bytes: 4 << 20, copies: Rate::new(2 << 10, 16) },
+            Stream::Routine => Self { window: 256, asks: 8192, bytes: 4 << 20, copies: Rate::new(2 << 10, 4) },
             Stream::Bulk => Self { window: 8, asks: 32, bytes: 1200 << 10, copies: Rate::new(4 << 10, 1) },
         }
     }

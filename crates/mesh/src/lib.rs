@@ -60,6 +60,7 @@
 mod ask;
 mod asking;
 mod budgets;
+mod crowd;
 mod distances;
 mod entry;
 mod heartbeats;

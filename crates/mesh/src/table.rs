@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::budgets::{Budgets, MOST_SLOTS};
+use crate::crowd::Crowd;
 use crate::distances::Router;
 use crate::entry::{Age, Entry, Inbound, Outbound, Reply, Slot};
 use crate::lane::{Lane, Limits, Queue};
 use crate::planted::Bug;
 use crate::rate::{Bucket, Rate};
-use crate::search::Search;
+use crate::search::{Search, WIDEST_ROUND};
 use crate::timer::{Clock, Timer};
 use crate::wire::{Item, Label, Offence, Stream};
 use crate::{Answer, Ask, Costs, Digest, Host, Kind, LinkId, Neighbour, Renewal, Request, Ticket, Tier};
@@ -64,6 +65,7 @@ pub(crate) struct Table {
     answer_bytes: usize,
     renewals: VecDeque<Digest>,
     swept_at: Duration,
+    pub crowd: Crowd,
     pub events: Vec<Event>,
     pub requests: Vec<Request>,
 }
@@ -305,6 +307,10 @@ impl Table {
         entry.search.merge(slot.kind, theirs);
         if entry.search.round > before.round {
             entry.renewed_at = now;
+        }
+        // A renewal says nothing of a crowd.
+        if entry.search.round > before.round && before.round < WIDEST_ROUND && slot.age == Age::Fresh {
+            self.crowd.note(now, slot.asker);
         }
         if entry.search.radius > 0 && !entry.may_spread && entry.is_searching() {
             entry.may_spread = self.budgets.spread(now, slot, entry.ask.serial);
@@ -560,6 +566,7 @@ impl Table {
         if clock.is_older(Timer::Linger, self.swept_at) {
             self.swept_at = clock.now;
             self.budgets.sweep(clock.now);
+            self.crowd.sweep(clock);
             self.links.values_mut().flat_map(|link| &mut link.lanes).for_each(Lane::hurry);
             for slot in self.slots_where(|entry| has_expired(clock, entry)) {
                 self.remove(slot);

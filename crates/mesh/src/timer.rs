@@ -10,7 +10,7 @@ use std::time::Duration;
 pub enum Timer {
     /// The silence after which an asker passes her ask to all her neighbours.
     WidenTo1,
-    /// The same for all within 4 links.
+    /// The same for all within 4 links. She waits up to twice as long, at random.
     WidenTo4,
     /// The same for 16 links.
     WidenTo16,
@@ -19,7 +19,13 @@ pub enum Timer {
     /// An asker first widens no sooner than this for each link that the nearest node is said to be away.
     LinkRoundTrip,
     /// A watch, head or page that is likely one of a crowd widens later by this, or by up to twice this.
-    Crowd,
+    ColdStart,
+    /// How long an asker leaves the widening to a crowd after she has last heard it, for each of its askers beyond a few.
+    CrowdTurn,
+    /// How long one of those askers counts.
+    CrowdMemory,
+    /// The most that a crowd puts off a widening.
+    CrowdLimit,
     /// How long a node may hold an ask while heartbeats come, before the asker looks beyond it.
     Held,
     /// An asker renews an unanswered ask this often.
@@ -65,10 +71,13 @@ impl Timer {
             Self::WidenTo16 => 10_000,
             Self::WidenTo64 => 30_000,
             Self::LinkRoundTrip => 150,
-            Self::Crowd => 20_000,
+            Self::ColdStart => 20_000,
+            Self::CrowdTurn => 2_000,
+            Self::CrowdMemory => 120_000,
             Self::Held => 45_000,
             Self::Renew => 100_000,
-            Self::Unanswered | Self::Detour => 300_000,
+            Self::CrowdLimit | Self::Detour => 300_000,
+            Self::Unanswered => 600_000,
             Self::Refresh => 1_200_000,
             Self::Answered => 1_500_000,
             Self::Retry => 500,
@@ -82,6 +91,11 @@ impl Timer {
             Self::Linger => 20_000,
             Self::Sweep => 60_000,
         })
+    }
+
+    /// Its length, and up to as much again.
+    pub(crate) fn jittered(self, jitter: u8) -> Duration {
+        self.period() + self.period() * u32::from(jitter) / 256
     }
 }
 

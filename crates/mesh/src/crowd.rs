@@ -1,0 +1,38 @@
+//! How many others are widening their asks, which tells an asker that silence comes from a crowd and not from a liar.
+//!
+//! **Invariant.** Only fresh, signed asks count, and each asker once. So a few keys, or any number of replays, delay nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::Asker;
+use crate::timer::{Clock, Timer};
+
+/// So many are no crowd.
+const FEW: usize = 8;
+const MOST_COUNTED: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Crowd {
+    widened_at: BTreeMap<Asker, Duration>,
+    last_at: Duration,
+}
+
+impl Crowd {
+    pub fn note(&mut self, now: Duration, asker: Asker) {
+        self.last_at = now;
+        if self.widened_at.len() < MOST_COUNTED || self.widened_at.contains_key(&asker) {
+            self.widened_at.insert(asker, now);
+        }
+    }
+
+    pub fn sweep(&mut self, clock: &Clock) {
+        self.widened_at.retain(|_, at| !clock.is_older(Timer::CrowdMemory, *at));
+    }
+
+    /// Until when an asker leaves the widening to others. `jitter` lengthens her pause up to twofold, so that one goes first.
+    pub fn pause_until(&self, jitter: u8) -> Duration {
+        let Some(size @ 1..) = self.widened_at.len().checked_sub(FEW) else { return Duration::ZERO };
+        self.last_at + Timer::CrowdTurn.jittered(jitter) * size as u32
+    }
+}
