@@ -25,7 +25,8 @@ use std::time::Duration;
 use kestrel_mesh::{Costs, Mesh};
 
 use crate::sim::maps::Map;
-use crate::sim::{Device, LEAF_BYTES, REPORT_BYTES, Radio, STAMP, Sim};
+use crate::sim::{Device, LEAF_BYTES, REPORT_BYTES, Radio, Sim};
+use crate::sim::server::STAMP;
 
 /// A head and a watch, with their seals.
 const ASK_BYTES: usize = 2 * (sim::keys::SEAL_BYTES + 75) + 45 + 80;

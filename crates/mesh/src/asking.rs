@@ -54,7 +54,16 @@ pub(crate) struct Asking {
     serial: u64,
     /// For each tier, whether such a node has given a full answer since it came in reach.
     has_answered: [bool; 3],
+    /// Since when heartbeats have been coming.
+    ledger_heard_since: Option<Duration>,
     pub heard: Vec<Heard>,
+}
+
+/// What an asker knows of the mesh, when she decides whether to widen.
+struct Surroundings<'a> {
+    distance: Option<u8>,
+    crowd: &'a Crowd,
+    ledger_heard_since: Option<Duration>,
 }
 
 struct Open {
@@ -88,7 +97,7 @@ struct Signed {
 impl Asking {
     pub fn new(me: Asker, seed: &[u8; 32]) -> Self {
         let random = blake3::Hasher::new_derive_key("kestrel 2027 mesh randomness").update(seed).finalize_xof();
-        Self { me, random, open: BTreeMap::new(), paces: BTreeMap::new(), serial: 0, has_answered: [false; 3], heard: Vec::new() }
+        Self { me, random, open: BTreeMap::new(), paces: BTreeMap::new(), serial: 0, has_answered: [false; 3], ledger_heard_since: None, heard: Vec::new() }
     }
 
     pub fn ask(&mut self, now: Duration, table: &mut Table, kind: Kind, needs: Tier, body: Vec<u8>) -> Digest {
@@ -128,6 +137,7 @@ impl Asking {
 
     pub fn poll(&mut self, clock: &mut Clock, host: &mut dyn Host, table: &mut Table, router: &Router, hears_ledger: bool) {
         self.take_events(clock.now, table);
+        self.ledger_heard_since = if hears_ledger { self.ledger_heard_since.or(Some(clock.now)) } else { None };
         for tier in Tier::ALL {
             self.has_answered[tier as usize] &= router.is_claimed(tier);
         }
@@ -138,7 +148,7 @@ impl Asking {
                 self.heard.push(Heard::Silence { kind, question: open.digest });
             }
             // An ask is signed only when it can leave, so that it is not stale by then.
-            if !is_reachable || open.needs_new_ask(clock, hears_ledger) {
+            if !is_reachable || open.needs_new_ask(clock, self.ledger_heard_since) {
                 open.signed = None;
                 table.close_own(self.slot(kind));
             }
@@ -147,7 +157,8 @@ impl Asking {
             } else {
                 (open.searching_since, open.held_since) = (None, None);
             }
-            if let Some(search) = open.widen(clock, router.distance(needs), &table.crowd, hears_ledger) {
+            let (distance, ledger_heard_since) = (router.distance(needs), self.ledger_heard_since);
+            if let Some(search) = open.widen(clock, &Surroundings { distance, crowd: &table.crowd, ledger_heard_since }) {
                 table.widen_own(clock.now, self.slot(kind), search);
             }
             self.open.insert(kind, open);
@@ -221,10 +232,10 @@ impl Open {
     }
 
     /// Whether the ask is about to be forgotten on its way, or can be widened no further.
-    fn needs_new_ask(&self, clock: &mut Clock, hears_ledger: bool) -> bool {
+    fn needs_new_ask(&self, clock: &mut Clock, ledger_heard_since: Option<Duration>) -> bool {
         let Some(signed) = &self.signed else { return false };
         if signed.is_settled {
-            let is_held_again = hears_ledger && self.held_since.is_some_and(|since| clock.expired(Timer::Held, since));
+            let is_held_again = self.held_until(ledger_heard_since).is_some_and(|at| clock.reached(at));
             return is_held_again || clock.reached(signed.refresh_at);
         }
         if signed.is_held && signed.round < INSISTING_ROUND {
@@ -233,10 +244,15 @@ impl Open {
         signed.round == LAST_ROUND
     }
 
+    /// A node has no stamp to give while the ledger is out of reach, so that time does not count against it.
+    fn held_until(&self, ledger_heard_since: Option<Duration>) -> Option<Duration> {
+        Some(self.held_since?.max(ledger_heard_since?) + Timer::Held.period())
+    }
+
     /// Begins the rounds that are due, and returns the last of them.
-    fn widen(&mut self, clock: &mut Clock, distance: Option<u8>, crowd: &Crowd, hears_ledger: bool) -> Option<Search> {
+    fn widen(&mut self, clock: &mut Clock, around: &Surroundings) -> Option<Search> {
         let mut search = None;
-        while let Some((round, due_at)) = self.next_round(distance, crowd, hears_ledger) {
+        while let Some((round, due_at)) = self.next_round(around) {
             if !clock.reached(due_at) {
                 break;
             }
@@ -247,21 +263,22 @@ impl Open {
         search
     }
 
-    fn next_round(&self, distance: Option<u8>, crowd: &Crowd, hears_ledger: bool) -> Option<(u8, Duration)> {
+    fn next_round(&self, around: &Surroundings) -> Option<(u8, Duration)> {
         let signed = self.signed.as_ref().filter(|signed| !signed.is_settled && signed.round < LAST_ROUND)?;
+        let after_crowd = |due_at| around.crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period());
         if signed.is_held && signed.round < INSISTING_ROUND {
-            return if hears_ledger { Some((INSISTING_ROUND, self.held_since? + Timer::Held.period())) } else { None };
+            return Some((INSISTING_ROUND, after_crowd(self.held_until(around.ledger_heard_since)?)));
         }
         let Some(silence) = WIDENINGS.get(usize::from(signed.round)) else {
             return Some((signed.round + 1, signed.round_at + Timer::Renew.period()));
         };
-        let round_trip = Timer::LinkRoundTrip.period() * u32::from(distance.unwrap_or(0));
+        let round_trip = Timer::LinkRoundTrip.period() * u32::from(around.distance.unwrap_or(0));
         // Those who have asked together must not all go beyond their neighbours before any has heard the others.
         let silence = if *silence == Timer::WidenTo4 { silence.jittered(signed.jitter) } else { silence.period() };
         let due_at = self.searching_since? + silence.max(round_trip);
         if signed.round == 0 && self.question.kind.stream() == Stream::Urgent {
             return Some((1, due_at));
         }
-        Some((signed.round + 1, crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period())))
+        Some((signed.round + 1, after_crowd(due_at)))
     }
 }

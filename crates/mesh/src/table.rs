@@ -151,7 +151,7 @@ impl Table {
     }
 
     pub fn lost_chains(&self) -> Vec<(LinkId, Arc<Ask>)> {
-        let entries = self.entries.values().filter(|entry| entry.ask.question.kind == Kind::LostChain);
+        let entries = self.entries.values().filter(|entry| entry.ask.question.kind == Kind::LostChain && !entry.is_own);
         entries.flat_map(|entry| entry.inbound.keys().map(|id| (*id, entry.ask.clone()))).collect()
     }
 

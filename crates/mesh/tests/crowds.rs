@@ -98,16 +98,16 @@ fn ten_times_the_askers_fill_neither_a_relay_nor_a_link() {
     sim.chain(&[LEDGER, GATEWAY, relay, hub]);
     sim.limit_rate(GATEWAY, relay, 150 * ROAD_SHARE);
     wallets.clone().for_each(|wallet| sim.ask_as_at_start(wallet, true));
-    sim.wait(120);
+    sim.wait(60);
     let crossed = sim.traffic(relay, GATEWAY).asks;
     println!("{crossed} crossed; relay {} asks {} bytes; hub {} {}", sim[relay].most_asks, sim[relay].most_bytes, sim[hub].most_asks, sim[hub].most_bytes);
-    assert!(crossed * 420 > 120 * 600 * 9 / 10, "the road stood idle: {crossed} asks crossed it");
+    assert!(crossed * 420 > 60 * 600 * 9 / 10, "the road stood idle: {crossed} asks crossed it");
     assert!(sim[relay].most_asks < crossed + 400, "the relay held {} of 3,000 asks", sim[relay].most_asks);
     assert!(sim.devices.iter().all(|device| device.most_bytes < 5 << 20));
     for (from, to) in [(relay, GATEWAY), (GATEWAY, relay), (hub, relay)] {
         assert!(sim.traffic(from, to).longest_queue < CREDIT + 1024, "{:?}", sim.traffic(from, to));
     }
-    sim.limit_rate(GATEWAY, relay, 1500 * ROAD_SHARE);
-    sim.within(295, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
+    sim.limit_rate(GATEWAY, relay, 20_000);
+    sim.within(70, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
     assert!(sim.traffic(relay, GATEWAY).asks <= 2 * wallets.len() + wallets.len() / 10);
 }

@@ -5,7 +5,7 @@
 mod checks;
 pub mod keys;
 pub mod maps;
-mod server;
+pub mod server;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::checks::Record;
 use self::keys::Keys;
-pub use self::server::{LEAF_BYTES, REPORT_BYTES, STAMP};
+pub use self::server::{LEAF_BYTES, REPORT_BYTES, body};
 use self::server::Server;
 
 /// The calendar when the simulation begins.
@@ -63,6 +63,8 @@ pub enum Conduct {
     GivesNoCredit,
     /// It says only what the test makes it say, and gives credit.
     Puppet,
+    /// The same with no credit.
+    DeafPuppet,
 }
 
 /// A wallet's open question.
@@ -261,7 +263,7 @@ impl Sim {
 
     /// Asks with a body of so many bytes, for an answer of so many.
     pub fn ask_for(&mut self, device: usize, kind: Kind, needs: Tier, bytes: usize, answer_bytes: usize) {
-        let body = server::body(bytes, answer_bytes);
+        let body = body(bytes, answer_bytes);
         let digest = self.call(device, |mesh, now| mesh.ask(now, kind, needs, body)).expect("it fits");
         let (at, held_at, answered_at, silence_at) = (self.now, None, None, None);
         self[device].questions.insert(kind, Asked { digest, at, held_at, answered_at, silence_at, version: 0, bytes: 0 });
@@ -431,7 +433,7 @@ impl Sim {
                 Input::Frame(link, frame, _) if conduct == Conduct::Puppet && frame.stream_bytes() > 0 => {
                     self.send(now, me, link, Frame { credit: frame.stream_bytes() as u32, ..Frame::default() });
                 }
-                Input::Frame(..) if conduct == Conduct::Puppet => {}
+                Input::Frame(..) if matches!(conduct, Conduct::Puppet | Conduct::DeafPuppet) => {}
                 Input::Frame(link, frame, items) => {
                     self[me].record.note_received(now, link, &frame, &items);
                     if let Err(offence) = mesh.receive(time, &mut host, link, frame) {
@@ -533,7 +535,7 @@ impl Conduct {
             Self::Silent | Self::BlackHole | Self::Flaps => Some(Frame { chunks: Default::default(), ..frame }),
             Self::Mute => Some(Frame { credit: frame.credit, distances: Some(Distances::NONE), ..Frame::default() }),
             Self::GivesNoCredit => Some(Frame { credit: 0, ..frame }),
-            Self::Puppet => None,
+            Self::Puppet | Self::DeafPuppet => None,
             _ => Some(frame),
         }
     }
@@ -572,6 +574,7 @@ impl Device {
 
     fn hear(&mut self, now: Duration, heard: Heard) {
         match heard {
+            _ if self.conduct == Conduct::Forges => {}
             Heard::Answer { kind, question, answer } => {
                 assert!(keys::is_signed(&question, &answer), "invariant 4: a wallet was given an unsigned answer");
                 let Some(asked) = self.questions.get_mut(&kind).filter(|asked| asked.digest == question) else { return };

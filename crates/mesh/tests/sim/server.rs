@@ -44,6 +44,10 @@ impl Server {
         self.due.first().map(|(at, ..)| *at)
     }
 
+    pub fn set_version(&mut self, owner: usize, version: u8) {
+        self.versions.insert(keys::asker(owner), version);
+    }
+
     pub fn change(&mut self, now: Duration, owner: Asker) {
         *self.versions.entry(owner).or_default() += 1;
         let hers = self.open.iter().filter(|(_, ask)| ask.question.asker == owner);
