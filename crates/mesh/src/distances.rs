@@ -35,6 +35,8 @@ pub struct Distances(pub [u8; 3]);
 pub(crate) struct Ways {
     first: Option<LinkId>,
     second: Option<LinkId>,
+    /// A link that has brought an answer where the nearest brought none.
+    detour: Option<LinkId>,
     /// All whose neighbours claim a distance.
     pub claiming: Vec<LinkId>,
 }
@@ -56,8 +58,6 @@ struct Link {
     told: Distances,
     told_at: Option<Duration>,
     rises: [Bucket; 3],
-    /// When it last brought a full answer, for each tier.
-    answered_at: [Option<Duration>; 3],
 }
 
 /// What is known of one tier.
@@ -65,14 +65,15 @@ struct Link {
 struct Target {
     ways: Ways,
     distance: Option<u8>,
-    /// The link with the least distance, and what is told to that link.
-    nearest: Option<LinkId>,
+    /// The distance by the second link, which is what the first is told.
     runner_up: Option<u8>,
     lost_at: Option<Duration>,
     rises: u32,
     rose_at: Duration,
     held_down_at: Option<Duration>,
     hold_downs: Bucket,
+    /// When the nearest link last brought an answer, and when the detour did.
+    answered_at: Option<Duration>,
     detour: Option<(LinkId, Duration)>,
 }
 
@@ -88,17 +89,19 @@ impl Distances {
 }
 
 impl Ways {
-    /// The next hop of what has come by the link `except`.
-    pub fn next_hop(&self, except: Option<LinkId>) -> Option<LinkId> {
-        if self.first == except { self.second } else { self.first }
+    /// The detour and the nearest link, for what has come by the link `except`. An ask takes both, since the detours of
+    /// different devices can form a loop, and since the nearest link must have a chance to show that it works again.
+    pub fn next_hops(&self, except: Option<LinkId>) -> [Option<LinkId>; 2] {
+        let detour = if self.detour == except { None } else { self.detour };
+        [detour, if self.first == except { self.second } else { self.first }]
     }
 }
 
 impl Router {
     pub fn link_up(&mut self, id: LinkId, neighbour: Neighbour) {
         let (claimed, told) = (Distances::NONE, Distances::NONE);
-        let (rises, answered_at) = Default::default();
-        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises, answered_at });
+        let rises = Default::default();
+        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises });
     }
 
     pub fn link_down(&mut self, id: LinkId) {
@@ -121,17 +124,16 @@ impl Router {
         self.is_moving = is_moving;
     }
 
-    /// A link has brought a full answer. If that was to an ask which came at `widened_ask_at` and was then widened, and the
-    /// usual next hop has brought none in that time, the link takes its place for a while.
-    pub fn note_answer(&mut self, now: Duration, id: LinkId, tier: Tier, widened_ask_at: Option<Duration>) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.answered_at[tier as usize] = Some(now);
-        let (target, Some(asked_at)) = (&mut self.targets[tier as usize], widened_ask_at) else { return };
-        let usual = target.ways.first.and_then(|first| self.links.get(&first));
-        if usual.is_some_and(|usual| usual.answered_at[tier as usize] < Some(asked_at)) {
+    /// A link has been the first to bring a full answer to an ask that came at `asked_at`. It becomes the detour if the asker
+    /// had widened that ask, and the nearest link has brought no answer in all that time.
+    pub fn note_answer(&mut self, now: Duration, id: LinkId, tier: Tier, asked_at: Duration, is_widened: bool) {
+        let target = &mut self.targets[tier as usize];
+        if target.ways.first == Some(id) {
+            (target.answered_at, target.detour) = (Some(now), None);
+        } else if target.ways.detour == Some(id) || (is_widened && target.answered_at < Some(asked_at)) {
             target.detour = Some((id, now));
-            self.has_news = true;
         }
+        self.has_news |= target.detour.map(|(id, _)| id) != target.ways.detour;
     }
 
     pub fn ways(&self, tier: Tier) -> &Ways {
@@ -174,16 +176,15 @@ impl Router {
         let offers = self.links.iter().filter_map(|(id, link)| Some((link.distance(tier)?, *id)));
         let mut offers = Vec::from_iter(offers);
         offers.sort_by_key(|(links, id)| (*links, Some(*id) != target.ways.first, Some(*id) != target.ways.second));
-        target.nearest = offers.first().map(|(_, id)| *id);
         target.runner_up = offers.get(1).map(|(links, _)| *links);
         let distance = if self.own >= Some(tier) { Some(0) } else { offers.first().map(|(links, _)| *links) };
         target.follow(clock, distance);
 
         let mut claiming = Vec::from_iter(offers.iter().map(|(_, id)| *id));
-        claiming.sort_by_key(|id| target.detour.is_none_or(|(detour, _)| detour != *id));
         let (first, second) = (claiming.first().copied(), claiming.get(1).copied());
         claiming.sort();
-        let ways = Ways { first, second, claiming };
+        let detour = target.detour.map(|(id, _)| id).filter(|id| claiming.contains(id));
+        let ways = Ways { first, second, detour, claiming };
         let has_changed = ways != target.ways;
         target.ways = ways;
         has_changed
@@ -218,7 +219,7 @@ impl Router {
         if self.own >= Some(tier) {
             return 0;
         }
-        match if target.nearest == Some(to) { target.runner_up } else { target.distance } {
+        match if target.ways.first == Some(to) { target.runner_up } else { target.distance } {
             Some(_) if target.held_down_at.is_some() => INFINITE,
             Some(links) if self.is_moving => MOVING.add_to(links),
             Some(links) => links,

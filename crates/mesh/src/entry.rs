@@ -45,7 +45,7 @@ pub(crate) struct Entry {
     pub renewed_at: Duration,
     /// Since when nobody has wanted it.
     pub unwanted_at: Option<Duration>,
-    pub next_hop: Option<LinkId>,
+    pub next_hops: [Option<LinkId>; 2],
     /// The neighbours that have asked this device.
     pub inbound: BTreeMap<LinkId, Inbound>,
     /// The neighbours that this device has asked.
@@ -97,7 +97,7 @@ impl Entry {
             came_at: now,
             renewed_at: now,
             unwanted_at: None,
-            next_hop: None,
+            next_hops: [None; 2],
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
             reply: None,
@@ -142,9 +142,9 @@ impl Entry {
         Search { radius: if self.may_spread { self.search.radius.saturating_sub(step) } else { 0 }, ..self.search }
     }
 
-    /// Whether a link is due the ask, or its renewal, as the next hop.
+    /// Whether a link is due the ask, or its renewal, as a next hop.
     pub fn is_due_directly(&self, link: LinkId) -> bool {
-        self.is_searching() && self.next_hop == Some(link) && self.lacks_round(link)
+        self.is_searching() && self.next_hops.contains(&Some(link)) && self.lacks_round(link)
     }
 
     /// Whether a link is due a copy, or more radius for the one that it has.

@@ -158,7 +158,7 @@ impl Mesh {
 
     fn read(&mut self, clock: &mut Clock, host: &mut dyn Host, link: LinkId, frame: Frame) -> Result<(), Offence> {
         let Some(pipe) = self.pipes.get_mut(&link) else { return Ok(()) };
-        let items = pipe.receive(&frame)?;
+        let items = pipe.receive(clock.now, &frame)?;
         if let Some(distances) = frame.distances {
             self.router.hear(link, distances);
         }
@@ -188,7 +188,7 @@ impl Mesh {
         for (link, pipe) in &mut self.pipes {
             let (distances, heartbeat) = (self.router.take_due(clock, *link), self.heartbeats.take_due(*link));
             let frame = Frame { distances, heartbeat, ..Frame::default() };
-            let frame = pipe.fill(frame, |stream, is_leaving| self.table.next_item(clock, *link, stream, is_leaving));
+            let frame = pipe.fill(now.uptime, frame, |stream, is_leaving| self.table.next_item(clock, *link, stream, is_leaving));
             frames.extend(frame.map(|frame| (*link, frame)));
         }
         self.costs.frames_sent += frames.len() as u64;
@@ -197,7 +197,8 @@ impl Mesh {
 
     /// The link towards the nearest such node, for a circuit or a block that has come by the link `except`.
     pub fn next_hop(&self, tier: Tier, except: Option<LinkId>) -> Option<LinkId> {
-        self.router.ways(tier).next_hop(except)
+        let [detour, nearest] = self.router.ways(tier).next_hops(except);
+        detour.or(nearest)
     }
 
     /// All links whose neighbours claim to reach such a node, for a circuit that probes another way.

@@ -1,6 +1,6 @@
 //! The one table of open asks, and the rules by which asks and answers are passed on.
 //!
-//! An ask goes to one next hop, and while it has radius also to every neighbour that claims a distance. An answer goes to
+//! An ask goes to the nearest neighbour and by any detour, and while it has radius also to every neighbour that claims a distance. An answer goes to
 //! every neighbour that has asked. The first full answer cancels the ask on all other links, which leaves one path.
 //!
 //! **Invariant.** Both ends of a link agree on its open labels, but for messages in flight. So an ask crosses a link once each
@@ -330,9 +330,8 @@ impl Table {
         let (now, question) = (cx.clock.now, &entry.ask.question);
         let is_good = || cx.host.is_good(question, &answer);
         if entry.is_news(Some(id), &answer) && link.check(now, &mut cx.costs.answers_checked, is_good) {
-            if !answer.is_held {
-                let is_race = entry.search.round > 0 && !entry.is_settled();
-                cx.router.note_answer(now, id, question.needs, if is_race { Some(entry.came_at) } else { None });
+            if !answer.is_held && !entry.is_settled() {
+                cx.router.note_answer(now, id, question.needs, entry.came_at, entry.search.round > 0);
             }
             self.accept(now, slot, Some(id), answer, is_last);
         } else if is_last {
@@ -595,9 +594,9 @@ impl Table {
                 self.requests.push(Request::Asked { ticket, ask, link: entry.came_from, links: entry.links });
             }
             let ways = router.ways(needs);
-            entry.next_hop = ways.next_hop(entry.came_from);
+            entry.next_hops = ways.next_hops(entry.came_from);
             if Bug::Hedges.is_planted() && !entry.is_own && clock.expired(Timer::Retry, entry.came_at) {
-                entry.next_hop = ways.claiming.iter().copied().find(|id| !entry.outbound.contains_key(id));
+                entry.next_hops[0] = ways.claiming.iter().copied().find(|id| !entry.outbound.contains_key(id));
             }
             for (id, link) in &mut self.links {
                 if entry.reply.is_some() && entry.inbound.get(id).is_some_and(|inbound| inbound.is_owed) {

@@ -54,10 +54,12 @@ pub enum Timer {
     HoldDown,
     /// How long a lost distance still counts as claimed. It outlasts two hold-downs.
     Claim,
-    /// How long a link that has brought the answer to a widened ask is preferred.
+    /// How long a detour is used after its last answer.
     Detour,
     /// How long a relay keeps an ask that nobody wants, and an answer that all have had, for copies that come late.
     Linger,
+    /// The time over which a link shows that it is fast enough for all its credit.
+    FastLink,
     /// The table is tidied at least this often.
     Sweep,
 }
@@ -85,7 +87,7 @@ impl Timer {
             Self::LiveHeartbeat => 55_000,
             Self::Heartbeat => 25_000,
             Self::Announce => 100,
-            Self::AnnounceShorter => 1_000,
+            Self::AnnounceShorter | Self::FastLink => 1_000,
             Self::HoldDown => 4_000,
             Self::Claim => 10_000,
             Self::Linger => 20_000,

@@ -11,7 +11,7 @@ pub use crate::search::{Key, Search};
 use crate::{Ask, Distances, Heartbeat, MOST_CREDENTIAL_BYTES, Renewal};
 
 /// The most bytes of the streams that a link may have sent and not had credited.
-pub const CREDIT: usize = 4 << 10;
+pub const CREDIT: usize = 8 << 10;
 
 /// Names an ask on one link. The end that sends the ask chooses it, and never uses it again.
 pub type Label = u64;

@@ -128,7 +128,7 @@ fn run(seed: u64) -> Duration {
 
 #[test]
 fn all_are_answered_whatever_a_seed_draws() {
-    let sweep = std::env::var("MESH_SEEDS").unwrap_or("0,16".into());
+    let sweep = std::env::var("MESH_SEEDS").unwrap_or("0,32".into());
     let (first, count) = sweep.split_once(',').expect("MESH_SEEDS is FIRST,COUNT");
     let (first, count): (u64, u64) = (first.parse().unwrap(), count.parse().unwrap());
     let mut failed = Vec::new();

@@ -32,6 +32,7 @@ struct LinkRecord {
 
 #[derive(Default)]
 struct AskRecord {
+    is_own: bool,
     /// The most that any neighbour has given it.
     radius: u8,
     sendings: u64,
@@ -51,6 +52,10 @@ impl Record {
             && self.heartbeats.insert((heartbeat.minute, heartbeat.serial))
         {
             self.heartbeat_at = now;
+        }
+        // Behind a detour, the second nearest link can change unseen.
+        if frame.distances.is_some() && self.first_answer_at.is_some() {
+            self.changes += 1;
         }
         let link = self.links.entry(link).or_default();
         for item in items {
@@ -91,8 +96,7 @@ impl Record {
                     assert!(link.open.insert(ask.subject()), "invariant 1: device {me} sent an open ask again");
                     link.sent.insert(*label, ask.subject());
                     if ask.question.asker == keys::asker(me) {
-                        self.asks.remove(&ask.subject());
-                        continue;
+                        self.asks.entry(ask.subject()).or_default().is_own = true;
                     }
                     (Some(ask.subject()), search.map_or(0, |search| search.radius))
                 }
@@ -103,12 +107,15 @@ impl Record {
                 }
                 _ => continue,
             };
-            let (Some(ask), Item::Ask { .. }) = (subject.and_then(|subject| self.asks.get_mut(&subject)), item) else {
+            let Some(ask) = subject.and_then(|subject| self.asks.get_mut(&subject)) else { continue };
+            if ask.is_own {
                 continue;
-            };
+            }
             assert!(radius < ask.radius.max(1), "invariant 3: device {me} gave an ask radius of its own");
-            ask.sendings += 1;
-            let allowed = ask.reasons + self.changes - ask.changes_before;
+            ask.sendings += u64::from(matches!(item, Item::Ask { .. }));
+            // An answer may have shown a detour, which an ask takes as well as the nearest link.
+            let next_hops = if self.first_answer_at.is_some() { 2 } else { 1 };
+            let allowed = next_hops * (ask.reasons + self.changes - ask.changes_before);
             assert!(ask.radius > 0 || ask.sendings <= allowed, "invariant 3: device {me} copied an ask unasked");
         }
     }
