@@ -25,14 +25,15 @@ use std::time::Duration;
 use kestrel_mesh::{Costs, Mesh};
 
 use crate::sim::maps::Map;
-use crate::sim::{Device, LEAF_BYTES, REPORT_BYTES, Radio, Sim};
 use crate::sim::server::STAMP;
+use crate::sim::{Device, LEAF_BYTES, REPORT_BYTES, Radio, Sim};
 
 /// A head and a watch, with their seals.
 const ASK_BYTES: usize = 2 * (sim::keys::SEAL_BYTES + 75) + 45 + 80;
 
 fn main() -> ExitCode {
-    let defaults = [("phones", 6667), ("seed", 1), ("cores", 16), ("starts", 67), ("kiosks", 25), ("disks", 1), ("limit", 300)];
+    let defaults =
+        [("phones", 6667), ("seed", 1), ("cores", 16), ("starts", 67), ("kiosks", 25), ("disks", 1), ("limit", 300)];
     let mut options = BTreeMap::from(defaults);
     for argument in std::env::args().skip(1) {
         let pair = argument.split_once('=').and_then(|(name, value)| Some((name, value.parse::<usize>().ok()?)));
@@ -65,14 +66,17 @@ fn main() -> ExitCode {
 
 fn report(sim: &Sim, wallets: &[usize], last_start: Duration) {
     let ready_after = |wallet: &usize| {
-        let times = sim[*wallet].questions.values().map(|asked| asked.answered_at.map(|at| at.saturating_sub(last_start)));
+        let times =
+            sim[*wallet].questions.values().map(|asked| asked.answered_at.map(|at| at.saturating_sub(last_start)));
         times.map(|time| time.map_or(f64::INFINITY, |time| time.as_secs_f64())).fold(0.0, f64::max)
     };
     let mut times = Vec::from_iter(wallets.iter().map(ready_after));
     times.sort_by(f64::total_cmp);
     let [median, p99, worst] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
     let missed = times.iter().filter(|time| time.is_infinite()).count();
-    println!("answered, in seconds from the last start: median {median:.1}, p99 {p99:.1}, all {worst:.1}; {missed} never");
+    println!(
+        "answered, in seconds from the last start: median {median:.1}, p99 {p99:.1}, all {worst:.1}; {missed} never"
+    );
 
     let mean = |figure: &dyn Fn(&Device) -> usize| sim.total(figure) / sim.devices.len();
     let cost = |part: fn(Costs) -> u64| mean(&|it| it.mesh.as_ref().map(Mesh::costs).map_or(0, part) as usize);

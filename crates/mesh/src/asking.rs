@@ -1,7 +1,7 @@
 //! The own wallet's questions: when each is signed, widened and signed again.
 //!
 //! **Invariant.** Silence is the only reason to widen, and only a node's signature stops it. A claimed distance can put off
-//! the first rounds by seconds, and nothing puts off [`Heard::Silence`] beyond [`Timer::LiveHeartbeat`].
+//! the first rounds by seconds, and a crowd by minutes, but nothing puts off [`Heard::Silence`] beyond [`Timer::LiveHeartbeat`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,13 +19,14 @@ use crate::timer::{Clock, Timer};
 use crate::wire::Stream;
 use crate::{Answer, Ask, Asker, Digest, Host, Kind, Question, Renewal, Tier};
 
-const WIDENINGS: [Timer; WIDEST_ROUND as usize] = [Timer::WidenTo1, Timer::WidenTo4, Timer::WidenTo16, Timer::WidenTo64];
+const WIDENINGS: [Timer; WIDEST_ROUND as usize] =
+    [Timer::WidenTo1, Timer::WidenTo4, Timer::WidenTo16, Timer::WidenTo64];
 const MOST_DOUBLINGS: u32 = 6;
 
 /// What the wallet hears of its questions.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Heard {
-    /// An answer that the host has found good. It may be older than one before it, if a relay has replayed it.
+    /// An answer that the host has found good, or has given itself. It may be older than one before it, if a relay has replayed it.
     Answer {
         /// The kind of the question.
         kind: Kind,
@@ -97,7 +98,16 @@ struct Signed {
 impl Asking {
     pub fn new(me: Asker, seed: &[u8; 32]) -> Self {
         let random = blake3::Hasher::new_derive_key("kestrel 2027 mesh randomness").update(seed).finalize_xof();
-        Self { me, random, open: BTreeMap::new(), paces: BTreeMap::new(), serial: 0, has_answered: [false; 3], ledger_heard_since: None, heard: Vec::new() }
+        Self {
+            me,
+            random,
+            open: BTreeMap::new(),
+            paces: BTreeMap::new(),
+            serial: 0,
+            has_answered: [false; 3],
+            ledger_heard_since: None,
+            heard: Vec::new(),
+        }
     }
 
     pub fn ask(&mut self, now: Duration, table: &mut Table, kind: Kind, needs: Tier, body: Vec<u8>) -> Digest {
@@ -105,7 +115,17 @@ impl Asking {
         let question = Question { asker: self.me, kind, needs, challenge: self.draw(), body };
         let (digest, waiting_since) = (question.digest(), Some(now));
         let (searching_since, held_since, signed) = (None, None, None);
-        let open = Open { question, digest, waiting_since, searching_since, held_since, signed, has_been_signed: false, sign_at: now, losses: 0 };
+        let open = Open {
+            question,
+            digest,
+            waiting_since,
+            searching_since,
+            held_since,
+            signed,
+            has_been_signed: false,
+            sign_at: now,
+            losses: 0,
+        };
         self.open.insert(kind, open);
         digest
     }
@@ -135,7 +155,14 @@ impl Asking {
         }
     }
 
-    pub fn poll(&mut self, clock: &mut Clock, host: &mut dyn Host, table: &mut Table, router: &Router, hears_ledger: bool) {
+    pub fn poll(
+        &mut self,
+        clock: &mut Clock,
+        host: &mut dyn Host,
+        table: &mut Table,
+        router: &Router,
+        hears_ledger: bool,
+    ) {
         self.take_events(clock.now, table);
         self.ledger_heard_since = if hears_ledger { self.ledger_heard_since.or(Some(clock.now)) } else { None };
         for tier in Tier::ALL {
@@ -158,7 +185,8 @@ impl Asking {
                 (open.searching_since, open.held_since) = (None, None);
             }
             let (distance, ledger_heard_since) = (router.distance(needs), self.ledger_heard_since);
-            if let Some(search) = open.widen(clock, &Surroundings { distance, crowd: &table.crowd, ledger_heard_since }) {
+            if let Some(search) = open.widen(clock, &Surroundings { distance, crowd: &table.crowd, ledger_heard_since })
+            {
                 table.widen_own(clock.now, self.slot(kind), search);
             }
             self.open.insert(kind, open);
@@ -177,13 +205,23 @@ impl Asking {
         self.serial = if clock.is_current(self.serial / 60_000) { calendar.max(self.serial + 1) } else { calendar };
         let secret = self.draw();
         let search = Search::begin(kind, secret, 0);
-        let mut ask = Ask { question: open.question.clone(), serial: self.serial, anchor: search.key, seal: Vec::new() };
+        let mut ask =
+            Ask { question: open.question.clone(), serial: self.serial, anchor: search.key, seal: Vec::new() };
         ask.seal = host.seal(&ask.subject());
         table.open_own(now, self.slot(kind), ask, search);
         // Phones that have started together must not refresh together.
         let [jitter] = self.draw();
         let refresh_at = now + Timer::Refresh.period() - Timer::Refresh.period() * u32::from(jitter) / 1024;
-        open.signed = Some(Signed { secret, jitter, at: now, refresh_at, round: 0, round_at: now, is_held: false, is_settled: false });
+        open.signed = Some(Signed {
+            secret,
+            jitter,
+            at: now,
+            refresh_at,
+            round: 0,
+            round_at: now,
+            is_held: false,
+            is_settled: false,
+        });
         // After a start, a heal or a lost link, all the phones around ask at once. Nobody stands waiting for those answers.
         let is_in_crowd = open.has_been_signed || !self.has_answered[open.question.needs as usize];
         let mut patience = Duration::ZERO;
@@ -265,7 +303,8 @@ impl Open {
 
     fn next_round(&self, around: &Surroundings) -> Option<(u8, Duration)> {
         let signed = self.signed.as_ref().filter(|signed| !signed.is_settled && signed.round < LAST_ROUND)?;
-        let after_crowd = |due_at| around.crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period());
+        let after_crowd =
+            |due_at| around.crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period());
         if signed.is_held && signed.round < INSISTING_ROUND {
             return Some((INSISTING_ROUND, after_crowd(self.held_until(around.ledger_heard_since)?)));
         }

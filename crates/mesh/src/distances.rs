@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::rate::{Bucket, Rate};
 use crate::timer::{Clock, Timer};
+use crate::wire::Offence;
 use crate::{LinkId, Neighbour, Tier};
 
 const INFINITE: u8 = 65;
@@ -21,6 +22,8 @@ const COUNTING_RISES: u32 = 3;
 const HOLD_DOWNS: Rate = Rate::new(2, 60_000);
 /// By how much a distance on a link may rise. It can fall only as far as it has risen, so this bounds what flapping costs.
 const RISES: Rate = Rate::new(8 * INFINITE as u32, 4_000);
+/// The announcements that a link may bring: twice what an honest one can, and at once all that a stalled link can have queued.
+const HEARD: Rate = Rate::new(512, 50);
 /// A phone that has moved is likely to move again.
 const MOVING: Surcharge = Surcharge { links: 12, up_to: 32 };
 /// A closed key relays only as a last resort.
@@ -58,6 +61,7 @@ struct Link {
     told: Distances,
     told_at: Option<Duration>,
     rises: [Bucket; 3],
+    heard: Bucket,
 }
 
 /// What is known of one tier.
@@ -100,8 +104,8 @@ impl Ways {
 impl Router {
     pub fn link_up(&mut self, id: LinkId, neighbour: Neighbour) {
         let (claimed, told) = (Distances::NONE, Distances::NONE);
-        let rises = Default::default();
-        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises });
+        let (rises, heard) = Default::default();
+        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises, heard });
     }
 
     pub fn link_down(&mut self, id: LinkId) {
@@ -109,11 +113,13 @@ impl Router {
         self.has_news = true;
     }
 
-    pub fn hear(&mut self, id: LinkId, distances: Distances) {
-        if let Some(link) = self.links.get_mut(&id) {
-            link.claimed = distances;
-            self.has_news = true;
+    pub fn hear(&mut self, now: Duration, id: LinkId, distances: Distances) -> Result<(), Offence> {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        if !link.heard.take(HEARD, now) {
+            return Err(Offence::TooManyDistances);
         }
+        (link.claimed, self.has_news) = (distances, true);
+        Ok(())
     }
 
     pub fn set_own(&mut self, own: Option<Tier>) {

@@ -42,6 +42,7 @@ pub(crate) struct Entry {
     pub is_served: bool,
     pub came_from: Option<LinkId>,
     pub came_at: Duration,
+    /// When its asker last began a round, by the most hopeful neighbour's word.
     pub renewed_at: Duration,
     /// Since when nobody has wanted it.
     pub unwanted_at: Option<Duration>,
@@ -95,7 +96,7 @@ impl Entry {
             is_served: false,
             came_from,
             came_at: now,
-            renewed_at: now,
+            renewed_at: Duration::ZERO,
             unwanted_at: None,
             next_hops: [None; 2],
             inbound: BTreeMap::new(),
@@ -131,7 +132,9 @@ impl Entry {
     pub fn is_news(&self, source: Option<LinkId>, answer: &Answer) -> bool {
         match &self.reply {
             None => !(answer.is_held && self.search.insists()),
-            Some(reply) if reply.is_settled => reply.from == source && !reply.is_last && reply.digest != answer.digest(),
+            Some(reply) if reply.is_settled => {
+                reply.from == source && !reply.is_last && reply.digest != answer.digest()
+            }
             Some(_) => !answer.is_held,
         }
     }

@@ -31,7 +31,7 @@ pub(crate) struct Limits {
     window: usize,
     asks: usize,
     bytes: usize,
-    /// The bytes of copies.
+    /// The bytes of copies. Routine ones get less, since they come in crowds.
     copies: Rate,
 }
 
@@ -97,8 +97,13 @@ impl Limits {
 }
 
 impl Queue {
-    const ALL: [Self; 5] =
-        [Self::Answers, Self::Asks(Age::Fresh), Self::Asks(Age::Stale), Self::Copies(Age::Fresh), Self::Copies(Age::Stale)];
+    const ALL: [Self; 5] = [
+        Self::Answers,
+        Self::Asks(Age::Fresh),
+        Self::Asks(Age::Stale),
+        Self::Copies(Age::Fresh),
+        Self::Copies(Age::Stale),
+    ];
 
     fn index(self) -> usize {
         match self {

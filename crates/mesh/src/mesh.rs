@@ -160,7 +160,7 @@ impl Mesh {
         let Some(pipe) = self.pipes.get_mut(&link) else { return Ok(()) };
         let items = pipe.receive(clock.now, &frame)?;
         if let Some(distances) = frame.distances {
-            self.router.hear(link, distances);
+            self.router.hear(clock.now, link, distances)?;
         }
         if let Some(heartbeat) = frame.heartbeat {
             self.heartbeats.hear(clock, host, &mut self.costs, link, heartbeat);
@@ -188,7 +188,8 @@ impl Mesh {
         for (link, pipe) in &mut self.pipes {
             let (distances, heartbeat) = (self.router.take_due(clock, *link), self.heartbeats.take_due(*link));
             let frame = Frame { distances, heartbeat, ..Frame::default() };
-            let frame = pipe.fill(now.uptime, frame, |stream, is_leaving| self.table.next_item(clock, *link, stream, is_leaving));
+            let frame = pipe
+                .fill(now.uptime, frame, |stream, is_leaving| self.table.next_item(clock, *link, stream, is_leaving));
             frames.extend(frame.map(|frame| (*link, frame)));
         }
         self.costs.frames_sent += frames.len() as u64;

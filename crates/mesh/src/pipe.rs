@@ -54,7 +54,12 @@ impl Pipe {
 
     /// Adds to a frame what the credit allows, and returns it unless it is not worth sending. `next` gives a stream's next
     /// item, and is told whether a frame is leaving in any case.
-    pub fn fill(&mut self, now: Duration, mut frame: Frame, mut next: impl FnMut(Stream, bool) -> Option<Item>) -> Option<Frame> {
+    pub fn fill(
+        &mut self,
+        now: Duration,
+        mut frame: Frame,
+        mut next: impl FnMut(Stream, bool) -> Option<Item>,
+    ) -> Option<Frame> {
         let mut is_leaving = frame.distances.is_some() || frame.heartbeat.is_some() || self.owed >= OWED_BYTES;
         let mut idle_turns = 0;
         while idle_turns < Stream::ALL.len() {

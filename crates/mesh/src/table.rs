@@ -19,8 +19,10 @@ use crate::planted::Bug;
 use crate::rate::{Bucket, Rate};
 use crate::search::{Search, WIDEST_ROUND};
 use crate::timer::{Clock, Timer};
-use crate::wire::{Item, Label, Offence, Stream};
-use crate::{Answer, Ask, Costs, Digest, Host, Kind, LinkId, Neighbour, Renewal, Request, Ticket, Tier};
+use crate::wire::{Item, Label, Offence, Stream, encode};
+use crate::{
+    Answer, Ask, Costs, Digest, Host, Kind, LinkId, MOST_CREDENTIAL_BYTES, Neighbour, Renewal, Request, Ticket, Tier,
+};
 
 /// About what an entry takes in memory besides its ask and its answer, and what a budget takes.
 const ENTRY_BYTES: usize = 1 << 10;
@@ -165,7 +167,7 @@ impl Table {
     pub fn open_own(&mut self, now: Duration, slot: Slot, ask: Ask, search: Search) {
         self.close_own(slot);
         let subject = ask.subject();
-        self.insert(slot, Entry { search, ..Entry::new(now, ask, subject, 0, None) });
+        self.insert(slot, Entry { search, renewed_at: now, ..Entry::new(now, ask, subject, 0, None) });
     }
 
     pub fn widen_own(&mut self, now: Duration, slot: Slot, search: Search) {
@@ -214,7 +216,7 @@ impl Table {
     pub fn hear(&mut self, cx: &mut Context, id: LinkId, stream: Stream, item: Item) -> Result<(), Offence> {
         let (now, Some(link)) = (cx.clock.now, self.links.get_mut(&id)) else { return Ok(()) };
         match item {
-            Item::Ask { label, links, ask, search } => {
+            Item::Ask { label, links, idle_seconds, ask, search } => {
                 if ask.question.kind.stream() != stream || link.inbound.contains_key(&label) {
                     return Err(Offence::Malformed);
                 }
@@ -222,17 +224,22 @@ impl Table {
                     return Err(Offence::TooLarge);
                 }
                 link.lanes[stream as usize].check_received(ask.bytes())?;
-                match self.admit(cx, id, links, ask) {
-                    Some(slot) => self.add_inbound(now, slot, id, label, search)?,
-                    None => _ = self.links.entry(id).and_modify(|link| link.lanes[stream as usize].close(label)),
-                }
+                let Some(slot) = self.admit(cx, id, links, ask) else {
+                    self.links.entry(id).and_modify(|link| link.lanes[stream as usize].close(label));
+                    return Ok(());
+                };
+                self.add_inbound(slot, id, label)?;
+                self.widen(now, slot, id, search, Some(now.saturating_sub(Duration::from_secs(idle_seconds.into()))));
             }
             Item::Widen(label, search) => {
                 if let Some(slot) = link.inbound.get(&label).copied() {
-                    self.widen(now, slot, id, search);
+                    self.widen(now, slot, id, Some(search), None);
                 }
             }
             Item::Answer { label, is_last, is_held, signer, body } => {
+                if signer.as_ref().is_some_and(|signer| signer.len() > MOST_CREDENTIAL_BYTES) {
+                    return Err(Offence::TooLarge);
+                }
                 let heard = &mut link.lanes[stream as usize].signer_heard;
                 let answer = Answer { is_held, signer: signer.unwrap_or_else(|| heard.clone()), body };
                 heard.clone_from(&answer.signer);
@@ -259,7 +266,8 @@ impl Table {
     /// The slot that has this ask now, unless the ask is refused. An ask that is here already needs no signature check.
     fn admit(&mut self, cx: &mut Context, id: LinkId, links: u8, ask: Ask) -> Option<Slot> {
         let (now, subject) = (cx.clock.now, ask.subject());
-        let [fresh, stale] = [Age::Fresh, Age::Stale].map(|age| Slot { asker: ask.question.asker, kind: ask.question.kind, age });
+        let [fresh, stale] =
+            [Age::Fresh, Age::Stale].map(|age| Slot { asker: ask.question.asker, kind: ask.question.kind, age });
         let has_it = |slot: &Slot| self.entries.get(slot).is_some_and(|entry| entry.subject == subject);
         if let Some(slot) = [fresh, stale].into_iter().find(has_it) {
             return Some(slot);
@@ -279,7 +287,7 @@ impl Table {
         Some(slot)
     }
 
-    fn add_inbound(&mut self, now: Duration, slot: Slot, id: LinkId, label: Label, search: Option<Search>) -> Result<(), Offence> {
+    fn add_inbound(&mut self, slot: Slot, id: LinkId, label: Label) -> Result<(), Offence> {
         let (Some(entry), Some(link)) = (self.entries.get_mut(&slot), self.links.get_mut(&id)) else { return Ok(()) };
         if entry.inbound.contains_key(&id) {
             return Err(Offence::Malformed);
@@ -291,21 +299,21 @@ impl Table {
         entry.inbound.insert(id, Inbound { label, is_owed: entry.reply.is_some() });
         link.inbound.insert(label, slot);
         link.lane(slot).add_received(entry.ask.bytes());
-        self.changed.insert(slot);
-        if let Some(search) = search {
-            self.widen(now, slot, id, search);
-        }
         Ok(())
     }
 
-    fn widen(&mut self, now: Duration, slot: Slot, id: LinkId, mut theirs: Search) {
+    /// Takes in a neighbour's word of how far an ask may spread, and of when it was renewed.
+    fn widen(&mut self, now: Duration, slot: Slot, id: LinkId, theirs: Option<Search>, renewed_at: Option<Duration>) {
         let (Some(entry), Some(link)) = (self.entries.get_mut(&slot), self.links.get(&id)) else { return };
+        let mut theirs = theirs.unwrap_or(Search::unwidened(&entry.ask));
         if link.neighbour == Neighbour::Closed {
             theirs.radius = 0;
         }
         let before = entry.search;
         entry.search.merge(slot.kind, theirs);
-        if entry.search.round > before.round {
+        if let Some(renewed_at) = renewed_at {
+            entry.renewed_at = entry.renewed_at.max(renewed_at);
+        } else if entry.search.round > before.round {
             entry.renewed_at = now;
         }
         // A renewal says nothing of a crowd.
@@ -318,7 +326,14 @@ impl Table {
         self.changed.insert(slot);
     }
 
-    fn hear_answer(&mut self, cx: &mut Context, slot: Slot, id: LinkId, answer: Answer, is_last: bool) -> Result<(), Offence> {
+    fn hear_answer(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        id: LinkId,
+        answer: Answer,
+        is_last: bool,
+    ) -> Result<(), Offence> {
         if !answer.fits(slot.kind) {
             return Err(Offence::TooLarge);
         }
@@ -345,7 +360,7 @@ impl Table {
             return Err(Offence::TooLarge);
         }
         // The same renewal may come by two links, each with watches of its own.
-        let digest = *blake3::hash(&crate::wire::encode(&(id.0, &renewal))).as_bytes();
+        let digest = *blake3::hash(&encode(&(id.0, &renewal))).as_bytes();
         let (now, Some(link)) = (cx.clock.now, self.links.get_mut(&id)) else { return Ok(()) };
         if self.renewals.contains(&digest) || !link.renewals.take(RENEWALS, now) {
             return Ok(());
@@ -488,7 +503,8 @@ impl Table {
         }
         entry.unwanted_at = Some(now);
         self.unwanted_bytes += entry.ask.bytes() + ENTRY_BYTES;
-        let has_failed = entry.reply.as_ref().is_some_and(|reply| reply.is_last && (slot.kind.stands() || !reply.is_settled));
+        let has_failed =
+            entry.reply.as_ref().is_some_and(|reply| reply.is_last && (slot.kind.stands() || !reply.is_settled));
         if has_failed || self.unwanted_bytes > UNWANTED_BYTES {
             self.remove(slot);
         } else if let Some(reply) = entry.reply.as_mut().filter(|reply| reply.is_settled) {
@@ -661,7 +677,9 @@ impl Table {
         if lane.has_cancels() {
             return lane.take_notice(true);
         }
-        if (open_label.is_none() && !lane.has_room(slot.age, bytes, !is_copy)) || (is_copy && !lane.may_copy(clock, slot.age)) {
+        if (open_label.is_none() && !lane.has_room(slot.age, bytes, !is_copy))
+            || (is_copy && !lane.may_copy(clock, slot.age))
+        {
             return None;
         }
         lane.dequeue(queue, slot);
@@ -680,7 +698,8 @@ impl Table {
         link.outbound.insert(label, slot);
         entry.outbound.insert(id, Outbound { label: Some(label), told, is_in_window: !is_copy });
         let search = if told == Search::unwidened(&entry.ask) { None } else { Some(told) };
-        Some(Item::Ask { label, links: entry.links, ask: Ask::clone(&entry.ask), search })
+        let idle_seconds = u16::try_from((clock.now - entry.renewed_at).as_secs()).unwrap_or(u16::MAX);
+        Some(Item::Ask { label, links: entry.links, idle_seconds, ask: Ask::clone(&entry.ask), search })
     }
 
     fn send_answer(&mut self, now: Duration, slot: Slot, id: LinkId) -> Option<Item> {

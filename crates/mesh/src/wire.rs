@@ -49,6 +49,8 @@ pub enum Item {
         label: Label,
         /// How many links it has crossed before this one, by the sender's word.
         links: u8,
+        /// The seconds since its asker last renewed it, by the same word. Relays in a loop would otherwise keep it for ever.
+        idle_seconds: u16,
         /// The ask.
         ask: Ask,
         /// How far it may spread from the receiver, if at all.
@@ -89,6 +91,9 @@ pub enum Offence {
     /// The link's share of the table is used up.
     #[error("more open asks than a link may have")]
     TooManyAsks,
+    /// Each may make a device look at its whole table.
+    #[error("distances that change faster than a device announces them")]
+    TooManyDistances,
 }
 
 /// Puts one stream's items together again.

@@ -26,7 +26,7 @@ fn the_largest_page_crosses_a_road_both_ways_and_holds_up_no_look_up() {
         sim.within(2, |sim| sim.asked(WALLET, Kind::Payee).answered_at.is_some());
         sim.is_answered(WALLET)
     });
-    println!("{took:?}");
+    println!("it took {took:?}");
     assert_eq!(sim.asked(WALLET, Kind::Page).bytes, most);
     assert_eq!(sim.call(WALLET, |mesh, now| mesh.ask(now, Kind::Page, Tier::Full, vec![0; most + 1])), Err(TooLarge));
 }

@@ -55,7 +55,11 @@ fn a_neighbour_that_takes_no_answers_fills_no_memory_and_holds_up_nobody() {
         puppet.ask(&mut sim, ask);
     }
     sim.wait(60);
-    assert!(sim.traffic(GATEWAY, RELAY).bytes > 8 << 20 && sim[RELAY].most_bytes < 5 << 20, "{}", sim[RELAY].most_bytes);
+    assert!(
+        sim.traffic(GATEWAY, RELAY).bytes > 8 << 20 && sim[RELAY].most_bytes < 5 << 20,
+        "{}",
+        sim[RELAY].most_bytes
+    );
     sim.ask_for(STALL, Kind::Page, Tier::Full, 80, 288 << 10);
     assert_stall_is_served(&mut sim, 5);
 }
@@ -102,17 +106,34 @@ fn no_bytes_from_a_neighbour_stop_a_relay() {
         if !puppet.is_linked(&sim) {
             puppet = Puppet::beside(&mut sim, PUPPET, RELAY);
         }
-        let (label, kind, key) = (sim.rng.random_range(0..8), kinds[sim.rng.random_range(0..6)], sim.rng.random_range(1000..1003));
+        let (label, kind, key) =
+            (sim.rng.random_range(0..8), kinds[sim.rng.random_range(0..6)], sim.rng.random_range(1000..1003));
         let ask = signed(key, kind, Duration::from_secs(sim.now.as_secs()));
-        let search = kestrel_mesh::wire::Search { round: sim.rng.random_range(0..40), key: ask.anchor, radius: sim.rng.random() };
+        let search = kestrel_mesh::wire::Search {
+            round: sim.rng.random_range(0..40),
+            key: ask.anchor,
+            radius: sim.rng.random(),
+        };
         let item = match sim.rng.random_range(0..7) {
-            0 => Item::Ask { label, links: sim.rng.random(), ask, search: Some(search) },
+            0 => {
+                Item::Ask { label, links: sim.rng.random(), idle_seconds: sim.rng.random(), ask, search: Some(search) }
+            }
             1 => Item::Widen(label, search),
             2 => Item::Cancel(label),
             3 => Item::Closed(label),
-            4 => Item::Answer { label, is_last: sim.rng.random(), is_held: sim.rng.random(), signer: None, body: vec![0; 40] },
+            4 => Item::Answer {
+                label,
+                is_last: sim.rng.random(),
+                is_held: sim.rng.random(),
+                signer: None,
+                body: vec![0; 40],
+            },
             5 => {
-                let frame = Frame { distances: Some(Distances(sim.rng.random())), credit: u32::from(label == 0), ..Frame::default() };
+                let frame = Frame {
+                    distances: Some(Distances(sim.rng.random())),
+                    credit: u32::from(label == 0),
+                    ..Frame::default()
+                };
                 sim.say(PUPPET, RELAY, frame);
                 continue;
             }
@@ -133,4 +154,32 @@ fn no_bytes_from_a_neighbour_stop_a_relay() {
     assert!(sim.offences > 100);
     sim.cut(PUPPET, RELAY);
     assert_stall_is_served(&mut sim, 10);
+}
+
+/// Neighbours in a loop keep an ask wanted after its asker has gone. If each relay began its time afresh, it would never end.
+#[test]
+fn an_ask_that_is_not_renewed_is_forgotten_at_the_same_time_wherever_it_has_gone() {
+    let (mut sim, [first, second, hole]) = (Sim::new("llll"), [1, 2, 3]);
+    sim.set_conduct(hole, Conduct::BlackHole);
+    sim.chain(&[second, hole]);
+    Puppet::beside(&mut sim, 0, first).ask(&mut sim, signed(1000, Kind::Check, Duration::ZERO));
+    sim.wait(500);
+    sim.chain(&[first, second]);
+    sim.within(1, |sim| sim.mesh(second).usage().asks == 1);
+    sim.set_conduct(first, Conduct::Puppet);
+    sim.within(170, |sim| sim.mesh(second).usage().asks == 0);
+}
+
+#[test]
+fn a_neighbour_that_announces_too_fast_or_names_too_large_a_signer_is_hung_up_on() {
+    let (mut sim, _) = beside_a_relay();
+    for links in (0..2).cycle().take(1000) {
+        sim.say(PUPPET, RELAY, Frame { distances: Some(Distances([links; 3])), ..Frame::default() });
+    }
+    sim.wait(1);
+    assert_eq!(sim.offences, 1);
+    let item = Item::Answer { label: 0, is_last: false, is_held: false, signer: Some(vec![0; 2000]), body: Vec::new() };
+    Puppet::beside(&mut sim, PUPPET, RELAY).say(&mut sim, Stream::Bulk, &item.to_bytes());
+    sim.wait(1);
+    assert_eq!(sim.offences, 2);
 }

@@ -22,7 +22,7 @@ pub fn crowd(size: usize, road_rate: u32) -> (Sim, Range<usize>) {
     (sim, wallets)
 }
 
-/// All must be able to sign within five minutes. Each ask crosses the road once, and the distances stay as they are.
+/// All must be able to sign within five minutes. The road carries hardly an ask twice, and the distances stay as they are.
 fn restart_behind_narrow_road(size: usize, road_share: u32, have_disks: bool) {
     let (mut sim, wallets) = crowd(size, road_share * size as u32);
     wallets.clone().for_each(|wallet| sim.ask_as_at_start(wallet, have_disks));
@@ -30,8 +30,15 @@ fn restart_behind_narrow_road(size: usize, road_share: u32, have_disks: bool) {
     let announced = sim.total(|device| device.announcements);
     let took = sim.within(295, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
     let (inward, outward) = (sim.traffic(FIRST, GATEWAY), sim.traffic(GATEWAY, FIRST));
-    let (bytes, frames) = (sim.total(|it| it.sent_bytes), sim.total(|it| it.mesh.as_ref().unwrap().costs().frames_sent as usize));
-    println!("{took:?} more; the road carried {} and {} bytes; each sent {} bytes in {} frames", inward.bytes, outward.bytes, bytes / size, frames / size);
+    let (bytes, frames) =
+        (sim.total(|it| it.sent_bytes), sim.total(|it| it.mesh.as_ref().unwrap().costs().frames_sent as usize));
+    println!(
+        "{took:?} more; the road carried {} and {} bytes; each sent {} bytes in {} frames",
+        inward.bytes,
+        outward.bytes,
+        bytes / size,
+        frames / size
+    );
     assert!(inward.asks <= 2 * size + size / 10, "{inward:?}");
     assert!(sim.total(|device| device.announcements) - announced < size);
 }
@@ -73,7 +80,7 @@ fn a_crowd_that_all_pay_at_once_settles_and_its_road_falls_quiet() {
         answered.into_iter().for_each(|wallet| sim.change_account(wallet));
         wallets.clone().all(|wallet| sim.asked(wallet, Kind::Watch).version == 1)
     });
-    println!("{:?} each sent {}", sim.now, sim.total(|it| it.sent_bytes) / 100);
+    println!("settled at {:?}; each sent {} bytes", sim.now, sim.total(|it| it.sent_bytes) / 100);
     assert!(sim.traffic(FIRST, GATEWAY).asks - asks <= 3 * wallets.len() + wallets.len() / 10);
     sim.wait(60);
     let bytes = sim.traffic(FIRST, GATEWAY).bytes + sim.traffic(GATEWAY, FIRST).bytes;
@@ -100,7 +107,11 @@ fn ten_times_the_askers_fill_neither_a_relay_nor_a_link() {
     wallets.clone().for_each(|wallet| sim.ask_as_at_start(wallet, true));
     sim.wait(60);
     let crossed = sim.traffic(relay, GATEWAY).asks;
-    println!("{crossed} crossed; relay {} asks {} bytes; hub {} {}", sim[relay].most_asks, sim[relay].most_bytes, sim[hub].most_asks, sim[hub].most_bytes);
+    println!(
+        "{crossed} crossed; relay {} asks {} bytes; hub {} {}",
+        sim[relay].most_asks, sim[relay].most_bytes, sim[hub].most_asks, sim[hub].most_bytes
+    );
+    // An ask has about 420 bytes. The relay has those that have crossed, a window of 256, and the few copies that fit their ration.
     assert!(crossed * 420 > 60 * 600 * 9 / 10, "the road stood idle: {crossed} asks crossed it");
     assert!(sim[relay].most_asks < crossed + 400, "the relay held {} of 3,000 asks", sim[relay].most_asks);
     assert!(sim.devices.iter().all(|device| device.most_bytes < 5 << 20));
@@ -110,4 +121,15 @@ fn ten_times_the_askers_fill_neither_a_relay_nor_a_link() {
     sim.limit_rate(GATEWAY, relay, 20_000);
     sim.within(70, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
     assert!(sim.traffic(relay, GATEWAY).asks <= 2 * wallets.len() + wallets.len() / 10);
+}
+
+#[test]
+fn a_look_up_takes_under_4_s_long_after_a_backlog() {
+    let (mut sim, witness) = (Sim::new("LGl"), FIRST);
+    sim.chain(&[LEDGER, GATEWAY, witness]);
+    sim.limit_rate(GATEWAY, witness, 400);
+    sim.ask_for(witness, Kind::Page, Tier::Full, 600, 16 * LEAF_BYTES);
+    sim.wait(120);
+    sim.ask(witness, Kind::Check);
+    sim.within(4, |sim| sim.is_answered(witness));
 }

@@ -65,6 +65,6 @@ impl Puppet {
     fn send_ask(&mut self, sim: &mut Sim, ask: Ask, search: Option<Search>) {
         self.next_label += 1;
         let stream = ask.question.kind.stream();
-        self.say(sim, stream, &Item::Ask { label: self.next_label, links: 0, ask, search }.to_bytes());
+        self.say(sim, stream, &Item::Ask { label: self.next_label, links: 0, idle_seconds: 0, ask, search }.to_bytes());
     }
 }

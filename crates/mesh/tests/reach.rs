@@ -62,7 +62,10 @@ fn a_false_distance_proves_nothing_and_does_not_keep_a_heartbeat_alive() {
     sim.set_conduct(liar, Conduct::BlackHole);
     sim.cut(GATEWAY, liar);
     sim.within(56, |sim| sim.mesh(stall).reach().heartbeat.is_none());
-    assert_eq!((sim.mesh(stall).reach().claimed, sim.mesh(stall).reach().is_ledger_proved), (Some(Tier::Ledger), false));
+    assert_eq!(
+        (sim.mesh(stall).reach().claimed, sim.mesh(stall).reach().is_ledger_proved),
+        (Some(Tier::Ledger), false)
+    );
 }
 
 #[test]

@@ -59,7 +59,11 @@ impl Run {
             6..10 => sim.change_account(wallet),
             _ => {
                 let kind = *KINDS.choose(&mut sim.rng).unwrap();
-                let needs = if kind == Kind::Watch { Tier::Certified } else { *[Tier::Full, Tier::Certified, Tier::Ledger].choose(&mut sim.rng).unwrap() };
+                let needs = if kind == Kind::Watch {
+                    Tier::Certified
+                } else {
+                    *[Tier::Full, Tier::Certified, Tier::Ledger].choose(&mut sim.rng).unwrap()
+                };
                 let answer_bytes = sim.rng.random_range(100..if kind == Kind::Page { 20_000 } else { LEAF_BYTES });
                 sim.ask_for(wallet, kind, needs, 200, answer_bytes);
             }

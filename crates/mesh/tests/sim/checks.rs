@@ -135,7 +135,10 @@ impl Record {
         let usage = mesh.usage();
         assert!(usage.bytes <= usage.most_bytes, "invariant 2: device {me} holds {usage:?}");
         let has_proof = self.heartbeats.len() >= 2 && now < self.heartbeat_at + Timer::LiveHeartbeat.period();
-        assert!(has_proof || device.role == Role::Ledger || !mesh.reach().is_ledger_proved, "invariant 4: device {me} took a claim for proof");
+        assert!(
+            has_proof || device.role == Role::Ledger || !mesh.reach().is_ledger_proved,
+            "invariant 4: device {me} took a claim for proof"
+        );
         for asked in device.questions.values() {
             let has_ended = asked.answered_at.is_some() || asked.silence_at.is_some();
             let is_early = now < asked.at + Timer::LiveHeartbeat.period();

@@ -105,7 +105,8 @@ impl Map {
             let trunk: &mut Vec<usize> = &mut trunks[(village - 1) / DEPTH % TRUNKS];
             let shallow = Vec::from_iter(trunk.iter().copied().filter(|other| depths[*other] < DEPTH));
             let parent = if trunk.len() < DEPTH { trunk.last() } else { shallow.choose(rng) }.copied().unwrap_or(0);
-            let [far, near] = [village, parent].map(|it| Vec::from_iter(self.villages[it].choose_multiple(rng, 2).copied()));
+            let [far, near] =
+                [village, parent].map(|it| Vec::from_iter(self.villages[it].choose_multiple(rng, 2).copied()));
             far.into_iter().zip(near).for_each(|(far, near)| self.link(far, near, Radio::ROAD));
             depths.push(depths[parent] + 1);
             trunk.push(village);

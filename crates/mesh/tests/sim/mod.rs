@@ -17,8 +17,8 @@ use rand_chacha::ChaCha8Rng;
 
 use self::checks::Record;
 use self::keys::Keys;
-pub use self::server::{LEAF_BYTES, REPORT_BYTES, body};
 use self::server::Server;
+pub use self::server::{LEAF_BYTES, REPORT_BYTES, body};
 
 /// The calendar when the simulation begins.
 pub const EPOCH: Duration = Duration::from_secs(1_800_000_000);
@@ -155,7 +155,8 @@ pub struct Sim {
 
 impl Radio {
     /// As the links of the device's tests, which count no headers.
-    pub const FAST: Self = Self { bytes_a_second: 1 << 30, delay: Duration::from_millis(10), loss: 0.0, header_bytes: 0 };
+    pub const FAST: Self =
+        Self { bytes_a_second: 1 << 30, delay: Duration::from_millis(10), loss: 0.0, header_bytes: 0 };
     /// These three are those of `bench/catchment_mesh.py`.
     pub const VILLAGE: Self = Self::real(100_000, 20, 0.02);
     pub const ROAD: Self = Self::real(20_000, 100, 0.05);
@@ -266,7 +267,9 @@ impl Sim {
         let body = body(bytes, answer_bytes);
         let digest = self.call(device, |mesh, now| mesh.ask(now, kind, needs, body)).expect("it fits");
         let (at, held_at, answered_at, silence_at) = (self.now, None, None, None);
-        self[device].questions.insert(kind, Asked { digest, at, held_at, answered_at, silence_at, version: 0, bytes: 0 });
+        self[device]
+            .questions
+            .insert(kind, Asked { digest, at, held_at, answered_at, silence_at, version: 0, bytes: 0 });
     }
 
     pub fn ask(&mut self, device: usize, kind: Kind) {
@@ -492,7 +495,8 @@ impl Sim {
     fn occupy_core(&mut self, before: Costs, after: Costs) -> Duration {
         let Some(cores) = &mut self.free_cores else { return Duration::ZERO };
         let work = |it: Costs| {
-            FRAME_MICROS * (it.frames_sent + it.frames_received) + CHECK_MICROS * (2 * it.asks_checked + it.answers_checked)
+            FRAME_MICROS * (it.frames_sent + it.frames_received)
+                + CHECK_MICROS * (2 * it.asks_checked + it.answers_checked)
         };
         let time = Duration::from_micros(WAKE_UP_MICROS + work(after) - work(before));
         *cores -= 1;
@@ -577,7 +581,9 @@ impl Device {
             _ if self.conduct == Conduct::Forges => {}
             Heard::Answer { kind, question, answer } => {
                 assert!(keys::is_signed(&question, &answer), "invariant 4: a wallet was given an unsigned answer");
-                let Some(asked) = self.questions.get_mut(&kind).filter(|asked| asked.digest == question) else { return };
+                let Some(asked) = self.questions.get_mut(&kind).filter(|asked| asked.digest == question) else {
+                    return;
+                };
                 if answer.is_held {
                     asked.held_at.get_or_insert(now);
                 } else {
@@ -586,7 +592,9 @@ impl Device {
                 }
             }
             Heard::Silence { kind, question } => {
-                let Some(asked) = self.questions.get_mut(&kind).filter(|asked| asked.digest == question) else { return };
+                let Some(asked) = self.questions.get_mut(&kind).filter(|asked| asked.digest == question) else {
+                    return;
+                };
                 assert!(asked.silence_at.replace(now).is_none(), "a wallet was told of silence twice");
             }
             Heard::Renewal(_) => self.renewals += 1,

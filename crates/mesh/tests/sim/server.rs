@@ -75,7 +75,15 @@ impl Server {
         }
     }
 
-    pub fn answer_what_is_due(&mut self, now: Duration, time: Now, mesh: &mut Mesh, me: usize, role: Role, conduct: Conduct) {
+    pub fn answer_what_is_due(
+        &mut self,
+        now: Duration,
+        time: Now,
+        mesh: &mut Mesh,
+        me: usize,
+        role: Role,
+        conduct: Conduct,
+    ) {
         while self.due_at().is_some_and(|at| at <= now)
             && let Some((_, ticket, step)) = self.due.pop_first()
         {
@@ -84,7 +92,8 @@ impl Server {
             let is_held = step == Step::Hold || conduct == Conduct::NeverAnswers;
             let wanted = u32::from_le_bytes(std::array::from_fn(|index| question.body[index])) as usize;
             let version = self.versions.get(&question.asker).copied().unwrap_or_default();
-            let mut answer = keys::answer(me, tier, question, is_held, version, if is_held { keys::HELD_BYTES } else { wanted });
+            let mut answer =
+                keys::answer(me, tier, question, is_held, version, if is_held { keys::HELD_BYTES } else { wanted });
             if conduct == Conduct::Forges {
                 answer.body[0] ^= 1;
             }
