@@ -1,11 +1,12 @@
 //! A crowd behind a full road recovers by itself. The sizes, rates and limits are those of the device's `backpressure.rs`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use kestrel_mesh::wire::CREDIT;
 use kestrel_mesh::{Kind, Tier};
 
-use crate::sim::maps::{GATEWAY, LEDGER};
+use crate::sim::maps::{GATEWAY, LEDGER, Map};
 use crate::sim::{LEAF_BYTES, REPORT_BYTES, Sim};
 
 const FIRST: usize = 2;
@@ -30,8 +31,10 @@ fn restart_behind_narrow_road(size: usize, road_share: u32, have_disks: bool) {
     let announced = sim.total(|device| device.announcements);
     let took = sim.within(295, |sim| wallets.clone().all(|wallet| sim.is_answered(wallet)));
     let (inward, outward) = (sim.traffic(FIRST, GATEWAY), sim.traffic(GATEWAY, FIRST));
-    let (bytes, frames) =
-        (sim.total(|it| it.sent_bytes), sim.total(|it| it.mesh.as_ref().unwrap().costs().frames_sent as usize));
+    let (bytes, frames) = (
+        sim.total(|it| it.sent_bytes),
+        sim.total(|it| it.mesh.as_ref().map_or(0, |mesh| mesh.costs().frames_sent as usize)),
+    );
     println!(
         "{took:?} more; the road carried {} and {} bytes; each sent {} bytes in {} frames",
         inward.bytes,
@@ -132,4 +135,16 @@ fn a_look_up_takes_under_4_s_long_after_a_backlog() {
     sim.wait(120);
     sim.ask(witness, Kind::Check);
     sim.within(4, |sim| sim.is_answered(witness));
+}
+
+/// If every ask widens on the urgent schedule and ration, each phone sends 645 KB here, and 264 still wait after a minute.
+#[test]
+fn a_thousand_phones_on_two_cores_recover_from_a_power_cut_without_flooding_themselves() {
+    let map = Map::new(1, 1000, 100, 25);
+    let (mut sim, wallets) = (Sim::switched_off(1, &map.kinds), map.wallets());
+    sim.free_cores = Some(2);
+    map.start_all(&mut sim, Duration::from_secs(67), true);
+    sim.within(40, |sim| wallets.iter().all(|wallet| sim.is_answered(*wallet)));
+    let bytes = sim.total(|device| device.sent_bytes) / 1000;
+    assert!(bytes < 80_000, "each phone sent {bytes} bytes");
 }

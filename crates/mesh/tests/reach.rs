@@ -11,7 +11,7 @@ fn all_have(sim: &Sim, claimed: Tier) -> bool {
     (GATEWAY..sim.devices.len()).all(|phone| sim.mesh(phone).reach().claimed == Some(claimed))
 }
 
-/// Plain counting to infinity takes about 200 announcements for each phone of such a map.
+/// Plain counting to infinity takes 267 announcements for each phone of such a map.
 #[test]
 fn a_lost_uplink_costs_each_phone_a_few_messages_for_each_link() {
     let (phones, map) = (1000, Map::new(7, 1000, 100, 25));

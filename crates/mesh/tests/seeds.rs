@@ -31,23 +31,23 @@ impl Run {
             let shuns = Conduct::Shuns(wallets[0]);
             let conducts = [Conduct::Silent, Conduct::Mute, Conduct::BlackHole, Conduct::Flaps, Conduct::Forges, shuns];
             let more = [Conduct::PassesOnlyHeld, Conduct::GivesNoCredit];
-            sim[liar].conduct = *[&conducts[..], &more].concat().choose(&mut sim.rng).unwrap();
+            sim[liar].conduct = *[&conducts[..], &more].concat().choose(&mut sim.rng).expect("there are some");
         }
         sim[wallets[1]].calendar_lag = Duration::from_secs(3600);
-        map.start_all(&mut sim, Duration::from_secs(seed % 20), seed % 3 > 0);
+        map.start_all(&mut sim, Duration::from_secs(seed % 20), !seed.is_multiple_of(3));
         Self { sim, map, wallets }
     }
 
     fn do_something(&mut self) {
         let sim = &mut self.sim;
-        let wallet = *self.wallets.choose(&mut sim.rng).unwrap();
+        let wallet = *self.wallets.choose(&mut sim.rng).expect("there are some");
         let phone = sim.rng.random_range(GATEWAY..sim.devices.len());
         match sim.rng.random_range(0..20) {
             0 | 1 => self.restart(phone),
             2 | 3 => {
                 sim.neighbours(wallet).into_iter().for_each(|other| sim.lose(wallet, other));
                 sim.call(wallet, |mesh, _| mesh.set_moving(true));
-                let village = self.map.villages.choose(&mut sim.rng).unwrap();
+                let village = self.map.villages.choose(&mut sim.rng).expect("there are some");
                 let near = Vec::from_iter(village.choose_multiple(&mut sim.rng, 3).filter(|other| **other != wallet));
                 near.into_iter().for_each(|other| sim.connect(wallet, *other, Radio::VILLAGE));
             }
@@ -58,11 +58,11 @@ impl Run {
             4 | 5 => self.restore_uplink(),
             6..10 => sim.change_account(wallet),
             _ => {
-                let kind = *KINDS.choose(&mut sim.rng).unwrap();
+                let kind = *KINDS.choose(&mut sim.rng).expect("there are some");
                 let needs = if kind == Kind::Watch {
                     Tier::Certified
                 } else {
-                    *[Tier::Full, Tier::Certified, Tier::Ledger].choose(&mut sim.rng).unwrap()
+                    *[Tier::Full, Tier::Certified, Tier::Ledger].choose(&mut sim.rng).expect("there are some")
                 };
                 let answer_bytes = sim.rng.random_range(100..if kind == Kind::Page { 20_000 } else { LEAF_BYTES });
                 sim.ask_for(wallet, kind, needs, 200, answer_bytes);
