@@ -37,6 +37,8 @@ pub(crate) struct Heartbeats {
     newest_at: Duration,
     /// How many have come in a row, each before the last had lapsed. It is 0 if the newest has lapsed.
     streak: u32,
+    /// When one last came that is too far from this device's calendar to be believed, unless that is long ago.
+    misdated_at: Option<Duration>,
     links: BTreeMap<LinkId, Link>,
     /// At the ledger: when it last signed one for all its links.
     told_all_at: Option<Duration>,
@@ -72,6 +74,11 @@ impl Heartbeats {
         if self.streak > 0 { self.newest.as_ref() } else { None }
     }
 
+    /// Whether any come at all. It proves nothing, but a wallet with a wrong calendar has no better reason to expect a stamp.
+    pub fn are_coming(&self) -> bool {
+        self.streak > 0 || self.misdated_at.is_some()
+    }
+
     /// A walker can bring one heartbeat to a village that is cut off. Only a path brings the next in time.
     pub fn is_steady(&self) -> bool {
         self.streak > 1
@@ -83,6 +90,9 @@ impl Heartbeats {
         let known = self.newest.as_ref().map(Heartbeat::number).filter(|(minute, _)| clock.is_current(*minute));
         if known == Some(heartbeat.number()) {
             link.is_owed = false;
+        }
+        if !clock.is_current(heartbeat.minute) {
+            self.misdated_at = Some(clock.now);
         }
         let is_news = clock.is_current(heartbeat.minute) && Some(heartbeat.number()) > known;
         let is_ignored = link.failed_at.is_some_and(|at| !clock.is_older(Timer::Heartbeat, at));
@@ -125,6 +135,7 @@ impl Heartbeats {
     /// Any other device calls this. A village that is cut off learns that from the distance, and need not wait for the
     /// silence. But a heartbeat may outrun the distance, so that gets a moment to follow.
     pub fn review(&mut self, clock: &mut Clock, is_ledger_claimed: bool) {
+        self.misdated_at.take_if(|at| clock.expired(Timer::LiveHeartbeat, *at));
         let lifetime = if is_ledger_claimed { Timer::LiveHeartbeat } else { Timer::Claim };
         if self.streak > 0 && clock.expired(lifetime, self.newest_at) {
             self.streak = 0;

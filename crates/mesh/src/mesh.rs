@@ -181,7 +181,7 @@ impl Mesh {
         } else {
             self.heartbeats.review(clock, self.router.is_claimed(Tier::Ledger));
         }
-        self.asking.poll(clock, host, &mut self.table, &self.router, self.heartbeats.live().is_some());
+        self.asking.poll(clock, host, &mut self.table, &self.router, self.heartbeats.are_coming());
         self.table.sweep(clock);
         self.table.schedule(clock, &self.router);
         let mut frames = Vec::new();

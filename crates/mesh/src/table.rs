@@ -472,16 +472,6 @@ impl Table {
         self.linger_if_unwanted(now, slot);
     }
 
-    /// Looks for a node afresh, since a neighbour is owed an answer that has been dropped.
-    fn reopen(&mut self, now: Duration, slot: Slot) {
-        self.cancel_outbound(slot, None);
-        self.end_service(slot);
-        if let Some(entry) = self.entries.get_mut(&slot) {
-            (entry.reply, entry.renewed_at) = (None, now);
-            self.changed.insert(slot);
-        }
-    }
-
     fn drop_inbound(&mut self, now: Duration, slot: Slot, id: LinkId) {
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         let Some(inbound) = entry.inbound.remove(&id) else { return };
@@ -585,10 +575,6 @@ impl Table {
             self.links.values_mut().flat_map(|link| &mut link.lanes).for_each(Lane::hurry);
             for slot in self.slots_where(|entry| has_expired(clock, entry)) {
                 self.remove(slot);
-            }
-            let is_old = |reply: &Reply| reply.answer.is_some() && clock.is_older(Timer::Linger, reply.at);
-            for slot in self.slots_where(|entry| entry.is_delivered() && entry.reply.as_ref().is_some_and(is_old)) {
-                self.drop_answer(slot);
             }
         }
         if !self.entries.is_empty() || self.links.values().flat_map(|link| &link.lanes).any(Lane::has_cancels) {
@@ -705,8 +691,9 @@ impl Table {
     fn send_answer(&mut self, now: Duration, slot: Slot, id: LinkId) -> Option<Item> {
         let (entry, lane) = (self.entries.get_mut(&slot)?, self.links.get_mut(&id)?.lane(slot));
         let (reply, inbound) = (entry.reply.as_ref()?, entry.inbound.get_mut(&id)?);
+        // To ask for a dropped answer again could close a loop, so all who have asked must start afresh.
         let Some(answer) = &reply.answer else {
-            self.reopen(now, slot);
+            self.remove(slot);
             return None;
         };
         inbound.is_owed = false;

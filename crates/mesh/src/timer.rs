@@ -56,7 +56,7 @@ pub enum Timer {
     Claim,
     /// How long a detour is used after its last answer.
     Detour,
-    /// How long a relay keeps an ask that nobody wants, and an answer that all have had, for copies that come late.
+    /// How long a relay keeps an ask that nobody wants, for copies that come late.
     Linger,
     /// The time over which a link shows that it is fast enough for all its credit.
     FastLink,

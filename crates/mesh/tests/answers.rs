@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kestrel_mesh::{Kind, Tier, TooLarge};
 
+use crate::puppet::{Puppet, signed};
 use crate::sim::maps::{GATEWAY, LEDGER};
-use crate::sim::{Conduct, LEAF_BYTES, Radio, Sim, keys};
+use crate::sim::{Conduct, LEAF_BYTES, REPORT_BYTES, Radio, Sim, keys};
 
 const WALLET: usize = 3;
 
@@ -104,4 +105,17 @@ fn a_payment_at_a_stall_costs_a_relay_two_wake_ups_and_two_checks() {
     let after = sim.mesh(relay).costs();
     assert!(sim.is_answered(stall));
     assert_eq!((after.polls - before.polls, after.asks_checked, after.answers_checked), (2, 1, 1));
+}
+
+/// A relay that asked for a standing answer again could be given it by those behind it, who would then hear of no change.
+#[test]
+fn a_late_copy_of_a_watch_is_answered_by_the_relay_and_leaves_its_path_alone() {
+    let mut sim = over_a_road();
+    let ask = signed(1000, Kind::Watch, sim.now);
+    Puppet::beside(&mut sim, WALLET, 2).ask(&mut sim, ask.clone());
+    sim.wait(200);
+    Puppet::beside(&mut sim, 4, 2).ask(&mut sim, ask);
+    sim.wait(1);
+    assert!(sim.traffic(2, 4).bytes > REPORT_BYTES);
+    assert_eq!(sim.traffic(2, GATEWAY).asks, 1);
 }

@@ -233,3 +233,13 @@ fn a_wallet_whose_calendar_is_wrong_still_outruns_a_liar() {
     sim.ask(PAYER, Kind::Check);
     sim.within(4, |sim| sim.asked(PAYER, Kind::Check).answered_at.is_some());
 }
+
+/// She can believe no heartbeat, but must still look further while they come.
+#[test]
+fn a_wallet_whose_calendar_is_wrong_outruns_a_relay_that_passes_on_only_that_an_ask_is_held() {
+    let mut sim = ring(Conduct::PassesOnlyHeld);
+    sim[PAYER].calendar_lag = EPOCH;
+    sim.wait(60);
+    sim.ask(PAYER, Kind::Head);
+    sim.within(50, |sim| sim.is_answered(PAYER));
+}
