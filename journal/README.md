@@ -355,6 +355,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A retry without the PIN did not resend a lost note](retry-without-the-pin.md) |
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
 | | [A full road looked like a liar](backpressure.md) |
+| | [One transport for light wallets, built beside the old one](mesh.md) |
 | | [A payer behind a crowd could not look her payees up](payees-behind-a-crowd.md) |
 | | [Honest money was Risky just before it became final](outdated-before-final.md) |
 | | [Queries in a dead end passed for an overload](dead-end-crowd.md) |
