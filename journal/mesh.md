@@ -58,16 +58,27 @@ Seeds draw 60 phones, up to three liars, moves, restarts and lost uplinks. They 
 - A relay that fetched a dropped answer again could get it from those behind it. The watch then hung on a loop with no node.
 - A wallet with a wrong calendar believes no heartbeat, so she never looked past a relay that passed on only "held".
 
-SWEEP
+The first showed in 1 of CI's 32 seeds, and the others in 2 of 600 from 731000. After the fixes, those 600 and the next 300 pass (`MESH_SEEDS=731000,900`). The slowest had all answered 89 s after its last fault.
 
 ### A power cut of 6,667 phones
 `cargo run -p kestrel-mesh --example power_cut -- seed=N`. Phones start over 67 s, on the map of `bench/catchment.py`, and each needs a head and a watch answered. A wake-up costs 160 µs, a frame 95 µs at each end,
 and a signature 60 µs. **Nothing else runs:** no pings, handshakes, feed or wallet, and a stamp takes 2 s and 80 ms a link. So these are no forecast for real processes. Seed 1 is the one that we tuned on.
 
-RESULTS
+| Run | From the last start: median, p99, all | Floor | Bytes a phone, and floor | Wake-ups | Asks and answers checked |
+|---|---|---|---|---|---|
+| Seed 1 | 0.5, 19, 26 s | 17 s | 52,000, 10,600 | 115 | 47, 70 |
+| Seed 7211 | 2.4, 23, 26 s | 18 s | 40,000, 11,100 | 94 | 37, 56 |
+| Seed 40913 | 0, 43, 57 s | 24 s | 77,000, 11,700 | 163 | 54, 79 |
+| Seed 58807 | 2.7, 51, 57 s | 32 s | 80,000, 11,800 | 165 | 58, 86 |
+| Seed 1, 4 cores | 18, 92, 119 s | 17 s | 189,000, 10,600 | 103 | 83, 110 |
+| Seed 1, empty disks | 3.4, 64, 86 s | 42 s | 257,000, 22,500 | 301 | 88, 110 |
+| Seed 1, a kiosk in each village | 0, 6, 9 s | 3 s | 28,000, 6,300 | 77 | 27, 40 |
+| Seed 1, all start at once | 8, 33, 35 s | 17 s | 17,000, 10,600 | 30 | 17, 27 |
 
-The floor is the busiest link of a tree of shortest paths, with no headers or loss. Its work can begin before the last start. Most of the waste comes from the order of starts: asks first go to a far kiosk,
-and again to each nearer one that appears. With all starting at once, bytes are 1.6 times the floor.
+Two of the three fresh maps miss the target of 40 s at p99 with the transport alone.
+
+The floor is the busiest link of a tree of shortest paths, with no headers or loss. Its work can begin before the last start. With all starting at once, bytes are 1.6 times the floor, and otherwise 4 to 7 times.
+We infer that asks first go to a far kiosk, and again to each nearer one that appears, and that the longer waits then widen.
 
 ## How to connect it
 | Old | New |
@@ -88,7 +99,7 @@ A `Frame` is one message, and all of a link's frames need one ordered lane. The 
 ## What remains
 - **Circuits are not in it.** They can follow `next_hop`, but `Join` and the splice read a route's path, and there is none. Nor is there a gateway's name, a starved node's flood, or the 3 KB/s that a lagging gateway gives to queries.
 - **A relay that brings a watch's first answer can withhold the next.** As today, only the wallet can see that, from renewals. A head has no renewal, so a revocation can be withheld.
-- **A watch or head behind a liar takes 22 to 42 s after a start, a heal or a lost path,** and 1.5 s otherwise. Old tests with limits of a few seconds may meet that.
+- **A watch or head behind a liar takes 22 to 42 s after a start, a heal or a lost path,** and from 1.5 s otherwise. Old tests with limits of a few seconds may meet that.
 - **Nine keys that keep widening put off every later round by up to 300 s.** `Silence` still comes at 55 s. One key's large watches can also use up a link's 250 B/s for minutes.
 - Relays spread 32 asks of one asker and kind, and then one in three minutes. The asker is not told when that has run out. In a village with no heartbeat, such a check would end `unchecked`, which the old wallet avoids by waiting.
 - Answers to copies are not rationed. By calculation, one key's widened pages can make a link carry 55 MB a day.
