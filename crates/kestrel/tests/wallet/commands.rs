@@ -200,6 +200,17 @@ fn settings_are_checked_and_the_shipped_ones_are_sound() {
     assert!(town.run("completions bash").contains("--idempotency-key"));
 }
 
+#[test]
+fn the_shipped_kiosk_keeps_its_guard_on_another_disk_than_its_data() {
+    let settings: toml::Table = include_str!("../../../../deploy/kiosk.toml").parse().unwrap();
+    let service = include_str!("../../../../deploy/kestrel-kiosk.service");
+    let of_service = |name: &str| service.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+    let [guard, data] = ["guard", "data"].map(|name| settings[name].as_str().unwrap());
+    let disk = of_service("RequiresMountsFor=");
+    assert!(guard.starts_with(disk) && !data.starts_with(disk));
+    assert_eq!(of_service("ReadWritePaths="), guard);
+}
+
 /// The wallet may begin another wait between the status that she is shown and her answer.
 #[test]
 fn an_overrule_that_names_another_wait_ends_none() {
