@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::{WriteOff, earlier_grants};
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref};
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
 
 use crate::{Loss, sum};
 
@@ -22,7 +22,7 @@ pub struct WrittenOff {
     pub written_off: u64,
     /// Whether that part still awaits a person's decision.
     pub is_undecided: bool,
-    /// What an earlier version has sent the payee since the send's date, for whatever reason.
+    /// What an earlier version has sent the payee since this node got the send, for whatever reason.
     pub granted_since: u64,
 }
 
@@ -45,11 +45,11 @@ impl WrittenOff {
     pub fn all(lattice: &Lattice<impl BlockStore>, rejected: &[Loss]) -> Vec<Self> {
         let mut all = Vec::from_iter(rejected.iter().filter_map(|loss| Self::of(lattice, loss)));
         let grants = earlier_grants(lattice, &all.iter().filter_map(|it| lattice.account(&it.payee)).collect());
-        let minute = |at: Ref| if let LocalBody::Send { minute, .. } = lattice.fields(at).body { minute } else { 0 };
         for loss in &mut all {
-            let since = lattice.find(&loss.send).map_or(0, minute);
+            // The order of arrival decides, since the send's date is by its payer's calendar.
+            let since = lattice.find(&loss.send);
             let to_payee = lattice.account(&loss.payee).and_then(|payee| grants.get(&payee)).into_iter().flatten();
-            loss.granted_since = sum(to_payee.filter(|at| minute(**at) >= since).map(|at| lattice.moved(*at)));
+            loss.granted_since = sum(to_payee.filter(|at| Some(**at) > since).map(|at| lattice.moved(*at)));
         }
         all
     }

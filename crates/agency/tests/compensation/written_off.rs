@@ -21,6 +21,23 @@ fn decide(town: &mut Town, decisions: &[(BlockId, Option<u64>)]) -> Result<(), R
 }
 
 #[test]
+fn the_grants_since_a_loss_do_not_depend_on_its_payers_calendar() {
+    for minute in [0, 2_000_000] {
+        let mut town = town();
+        let payee = town.heads[4].account;
+        let grant = |town: &mut Town, cents: u64| town.sign(AGENCY, Body::send(payee, cents.try_into().unwrap(), 1000));
+        grant(&mut town, 7);
+        let loser = town.sign(CHEAT, Body::send(payee, 30.try_into().unwrap(), minute));
+        town.sign(4, Body::Receive { source: loser });
+        town.anchor();
+        grant(&mut town, 30);
+        upgrade(&mut town);
+        let all = WrittenOff::all(&town.lattice, &LossSearch::whole(&town.lattice).rejected);
+        assert_eq!(all.iter().find(|it| it.send == loser).unwrap().granted_since, 30, "{minute}");
+    }
+}
+
+#[test]
 fn a_smaller_grant_is_not_taken_for_compensation() {
     let mut town = town();
     let loser = town.pay(CHEAT, 4, 30);

@@ -29,7 +29,7 @@ struct WrittenOffLoss {
     written_off: u64,
     /// Whether a person has yet to say if that part was made good. Until then it is not written off, and its payee is told so.
     undecided: bool,
-    /// What an earlier version has sent the payee since the send's date, for whatever reason.
+    /// What an earlier version has sent the payee since this node got the send, for whatever reason.
     granted_since: u64,
 }
 
