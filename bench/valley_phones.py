@@ -84,7 +84,9 @@ class Catchment(Mesh):
         (self.folder / "keys").mkdir(parents=True)
         shutil.copy(forged / "network.json", self.folder)
         for account, phone in self.by_account.items():
-            shutil.copy(forged / "keys" / f"{account}.key", self.folder / "keys")
+            for name in (f"{account}.key", f"{account}.key.limit"):
+                if (forged / "keys" / name).exists():  # the previous release forges no limit
+                    shutil.copy(forged / "keys" / name, self.folder / "keys")
             if phone.kind != "light":
                 shutil.copytree(forged / "all", phone.data)
         subprocess.run(["sync", "--file-system", self.folder], check=True)

@@ -53,11 +53,15 @@ def lose_a_sale_and_a_disk(binary, name, is_batched, disk="empty"):
         stall.restart(disk)
         stall.ready()
         stall.see_final(sale)
-        lost = poll(stall.money, lambda money: money.get("lost") == 9000, 30)["lost"]
+        # Nothing shows that she has served it if she signed no receive, or no neighbour gives that back.
+        is_unknown = disk is not None and (is_batched or name == "fs")
+        field, other = ("may_have_lost", "lost") if is_unknown else ("lost", "may_have_lost")
+        money = poll(stall.money, lambda money: money.get(field) == 9000, 30)
+        lost = money[field]
         mesh.cut("G-L")
         later = stall.advice(honest.pay(stall, 9000))
         return (
-            (lost, later["advice"]) == (9000, "risky"),
+            (lost, money[other], later["advice"]) == (9000, 0, "risky"),
             f"she is owed {stall.entry(sale)['owed']}, and her page has lost {lost}; another 90.00 gets {told(later)}",
         )
 

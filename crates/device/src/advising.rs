@@ -1,6 +1,5 @@
 //! What the device tells its owner, and keeps for her, so that she can advise on payments. See [`kestrel_wallet::advice`].
 
-use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody};
 use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_wallet::LogEntry;
@@ -13,13 +12,18 @@ use crate::Device;
 pub(crate) enum LostSales {
     /// Nothing that the wallet log does not say.
     None,
-    /// The guard names a send of a batch that the wallet log lacks.
-    Batch,
-    /// The disk was empty, and her chain is not back yet.
-    Restoring,
+    /// The guard names sends of a batch that the wallet log lacks. A full disk may have had no room for the whole list.
+    Batch { is_list_whole: bool },
+    /// Her chain is not here yet, but no other disk has served a sale.
+    FirstStart,
 }
 
 impl<D: Disk> Device<D> {
+    /// Says that this key has never run on another disk, though it has blocks. Call it before the first flush.
+    pub fn declare_first_start(&mut self) {
+        self.lost_sales = LostSales::FirstStart;
+    }
+
     /// Call it before the owner may claim in a flush.
     pub(crate) fn prepare_advice(&mut self) {
         self.log_lost_sales();
@@ -46,27 +50,23 @@ impl<D: Disk> Device<D> {
 
     /// Has the wallet log say so if sales may have gone with a disk. Those that lose still count against her limit.
     fn log_lost_sales(&mut self) {
-        let (Some(owner), Some(minute)) = (self.owner(), self.calendar.minute) else { return };
-        let (before, next) = match (self.lost_sales, owner.has_lost_chain()) {
-            (LostSales::None, false) | (LostSales::Restoring, true) => return,
-            (LostSales::Batch, _) => (minute.saturating_add(1), LostSales::None),
-            // This may be the key's first start, and a payment of this minute is then new.
-            (LostSales::None, true) => (minute, LostSales::Restoring),
-            (LostSales::Restoring, false) => {
-                if !self.lattice_if_full().is_some_and(|lattice| has_loser_to(lattice, &owner.address())) {
-                    self.lost_sales = LostSales::None;
-                    return;
-                }
-                (minute.saturating_add(1), LostSales::None)
+        let Some(owner) = self.owner() else { return };
+        let has_forgotten = match (self.lost_sales, owner.has_lost_chain()) {
+            (LostSales::None, true) if !owner.has_forgotten_sales() => true,
+            (LostSales::Batch { is_list_whole }, has_lost_chain) => has_lost_chain || !is_list_whole,
+            (LostSales::None, _) | (LostSales::FirstStart, true) => return,
+            (LostSales::FirstStart, false) => {
+                self.lost_sales = LostSales::None;
+                return;
             }
         };
-        let mut entries = vec![LogEntry::SalesForgotten(before)];
+        let mut entries = if has_forgotten { vec![LogEntry::SalesForgotten(0)] } else { Vec::new() };
         entries.extend(self.lost_batch().iter().copied().map(LogEntry::BatchLost));
         let account = self.account.as_mut().expect("it has an owner");
         if entries.into_iter().all(|entry| account.write(self.role.network(), entry).is_ok()) {
             self.cx.note_sync(account.sync());
             self.guard_batched(None);
-            self.lost_sales = next;
+            self.lost_sales = LostSales::None;
         }
     }
 
@@ -82,9 +82,4 @@ impl<D: Disk> Device<D> {
         account.has_signed |= has_written;
         has_written
     }
-}
-
-fn has_loser_to(lattice: &Lattice<impl BlockStore>, payee: &Address) -> bool {
-    let mut losers = lattice.conflicted().flat_map(|account| lattice.others(account));
-    losers.any(|at| matches!(lattice.fields(at).body, LocalBody::Send { to, .. } if lattice.address(to) == *payee))
 }

@@ -85,6 +85,9 @@ impl<D: Disk> Device<D> {
 
     /// Records that she has accepted a send. The send is durable first, and the entry before any client hears of it.
     pub(crate) fn log_batched(&mut self, send: BlockId) -> Result<(), Refusal> {
+        if self.is_guard_unwritable() {
+            return Err(Refusal::StorageFull);
+        }
         if !self.role.is_durable() {
             self.keep_all();
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_lattice::debts::{Debts, Owing};
 use kestrel_lattice::{Address, BlockId, Body, Network, Purpose};
 use kestrel_light::{LightWallet, Lookup};
-use kestrel_proof::Judgement;
+use kestrel_proof::{Judgement, Prover};
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
@@ -301,8 +301,18 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
         let may_exist = self.has_stand_in() && !self.is_level() || self.awaits_backlog() || self.has_claimed_unheld(id);
-        let may_lack = may_exist || self.lacks_guarded_block(id) || self.refuses_blocks_of(&id.account);
+        let may_lack = may_exist || self.lacks_own_block(id) || self.refuses_blocks_of(&id.account);
         if lookup == Lookup::Absent && may_lack { Lookup::Pending } else { lookup }
+    }
+
+    /// Whether an id of the owner's account is not held. Any disk may be an old one, and her key may have signed on another
+    /// phone, so nothing shows that she never signed it.
+    fn lacks_own_block(&self, id: &BlockId) -> bool {
+        if self.owner().is_none_or(|owner| owner.address() != id.account) || id.seq == 0 {
+            return false;
+        }
+        let in_lattice = self.lattice_if_full().is_some_and(|lattice| lattice.find(id).is_some());
+        !in_lattice && self.role.wallet().is_none_or(|wallet| wallet.held().block(id).is_none())
     }
 
     /// Whether another's account has reached its caps, so that this node may lack blocks of it that others hold.
@@ -529,6 +539,9 @@ impl<D: Disk> Device<D> {
     /// receive without its send, or a payment without the key that stops a retry from paying again.
     pub(crate) fn log_signed(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
         let LogEntry::Signed { block, .. } = &entry else { unreachable!("the owner proposes only blocks") };
+        if self.is_guard_unwritable() {
+            return Err(Refusal::StorageFull);
+        }
         let last = self.account.as_ref().and_then(|account| account.last_signed);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
         if !extends_last && !self.role.is_durable() {

@@ -17,6 +17,15 @@ impl<D: Disk> Device<D> {
         account.write(self.role.network(), LogEntry::Asked(sale, amount)).map_err(|_| Refusal::StorageFull)
     }
 
+    /// Records that she has read a request that leaves the amount to her.
+    pub fn note_asked_any(&mut self, sale: Sale) -> Result<(), Refusal> {
+        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
+        if account.owner.sale_paid(&sale).is_read {
+            return Ok(());
+        }
+        account.write(self.role.network(), LogEntry::AskedAny(sale)).map_err(|_| Refusal::StorageFull)
+    }
+
     /// How far the owner has paid a sale.
     pub fn sale_paid(&self, sale: &Sale) -> SalePaid {
         let Some(owner) = self.owner() else { return SalePaid::default() };

@@ -422,13 +422,17 @@ fn a_loss_that_the_guard_still_names_holds_up_no_restart() {
     }
 }
 
-/// An expected failure: a light wallet's history forgets the payments that have brought nothing, unless she has claimed them.
+/// A light wallet's history forgets the payments that have brought nothing, unless she has claimed them.
 #[test]
-#[should_panic(expected = "her limit is free again")]
 fn a_loss_in_a_lost_batch_outlasts_a_full_history() {
     let (mut mesh, _) = stall_with_a_loss_in_a_lost_batch("LGlll");
     mesh.configure(STALL, Config { light_history: 8, ..Config::DEFAULT });
     (0..20).for_each(|_| _ = mesh.pay(GATEWAY, STALL, 1));
     mesh.wait(130);
     assert_eq!(money(&mut mesh).lost, 30, "her limit is free again");
+    assert!(mesh[STALL].keep_all());
+    mesh.cut_power(STALL);
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(130);
+    assert_eq!(money(&mut mesh).lost, 30, "a restart has freed her limit");
 }

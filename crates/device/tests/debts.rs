@@ -1316,9 +1316,8 @@ fn two_debts_between_the_same_people_come_to_rest() {
     assert!(blocks < 10, "the same cents go round, in {blocks} blocks a minute");
 }
 
-/// An expected failure: a send names no order, so the restored phone signs the very block that its lost disk did.
+/// But for the order's tag, the restored phone would sign the very block that its lost disk did.
 #[test]
-#[should_panic(expected = "two orders are one block")]
 fn a_purchase_at_the_same_price_in_the_same_minute_is_paid_after_a_restore() {
     let mut mesh = Mesh::new("LGFFF");
     let (first, _) = buy_in_hamlet(&mut mesh, PRICE);

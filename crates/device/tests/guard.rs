@@ -3,7 +3,7 @@
 use kestrel_lattice::BlockId;
 use kestrel_light::Lookup;
 use kestrel_store::MemoryDisk;
-use kestrel_wallet::Readiness;
+use kestrel_wallet::{Readiness, Refusal};
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -147,8 +147,7 @@ fn an_old_disk_denies_no_payment_that_it_has_lost() {
 
 /// The node and all in its reach are then just as if the payment had never been signed.
 #[test]
-#[should_panic(expected = "a saved payment is denied")]
-fn nor_does_it_deny_one_with_an_old_guard() {
+fn an_old_disk_with_an_old_guard_denies_no_payment_that_it_has_lost() {
     assert!(!denies_lost_payment(true), "a saved payment is denied");
 }
 
@@ -174,11 +173,46 @@ fn denials_after_a_longer_rival_branch() -> [bool; 2] {
     })
 }
 
-/// An expected failure: the guard names only her last block.
+/// The guard names only her last block.
 #[test]
-#[should_panic(expected = "she denies a saved payment")]
 fn a_restored_payer_whose_other_phone_has_gone_further_denies_no_payment() {
     let [denies_first, denies_last] = denials_after_a_longer_rival_branch();
     assert!(!denies_last);
     assert!(!denies_first, "she denies a saved payment");
+}
+
+#[test]
+fn a_block_that_the_guard_cannot_record_does_not_leave() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
+        mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
+        mesh.join(PAYER, STALL);
+        mesh.wait(5);
+        guard.set_fuse(Some(0));
+        let (order, now) = (mesh.order(STALL, 700), mesh.now);
+        mesh[PAYER].pay(&order).unwrap();
+        let failure = mesh[PAYER].flush(now).expect_err("the block has left");
+        assert!(failure.to_string().contains("guard"), "{failure}");
+    }
+}
+
+#[test]
+fn nothing_is_called_final_or_signed_while_the_guard_cannot_be_written() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
+        mesh[PAYER].open_guard(guard.clone(), &[]).unwrap();
+        mesh.join(PAYER, STALL);
+        let send = mesh.pay(PAYER, STALL, 700);
+        mesh.wait(5);
+        guard.set_fuse(Some(0));
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        mesh.within(60, |mesh| mesh.is_final(PAYER, &send));
+        assert!(!mesh[PAYER].keep_final(), "{kinds}");
+        let order = mesh.order(STALL, 5);
+        assert_eq!(mesh[PAYER].pay(&order), Err(Refusal::StorageFull));
+
+        guard.set_fuse(None);
+        assert!(mesh[PAYER].keep_final());
+        mesh[PAYER].pay(&order).unwrap();
+    }
 }

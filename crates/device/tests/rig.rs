@@ -119,6 +119,7 @@ impl Mesh {
             let (disk, network) = (MemoryDisk::default(), mesh.town.fixture.network.clone());
             let started = mesh.open(node, kind, disk, &network);
             mesh.nodes.push(started);
+            mesh[node].declare_first_start();
         }
         mesh.publish();
         for batch in Vec::from_iter(1..kinds.len()).chunks(128) {

@@ -52,7 +52,12 @@ fn parts_add_up_to_the_amount_and_no_more_across_power_cuts() {
 fn a_request_with_no_amount_is_paid_once() {
     for kinds in KINDS {
         let (mut mesh, sale) = village(kinds);
+        mesh[PAYER].note_asked_any(sale).unwrap();
         let first = pay(&mut mesh, sale, 5).unwrap();
+        assert_eq!(pay(&mut mesh, sale, 7), Err(Refusal::RequestPaid(first)));
+        mesh.wait(1);
+        mesh.cut_power(PAYER);
+        meet(&mut mesh);
         assert_eq!(pay(&mut mesh, sale, 7), Err(Refusal::RequestPaid(first)));
     }
 }
@@ -64,23 +69,23 @@ fn a_send_counts_if_only_its_note_names_the_request() {
         let send = mesh.pay(PAYER, STALL, 5);
         let (payee, request) = (sale.payee, Some(sale.request));
         mesh[PAYER].send_note(Note { send, payee, request, time: 0, words: Default::default() });
+        assert_eq!(pay(&mut mesh, sale, 5), Err(Refusal::RequestUnread(send)));
+        mesh[PAYER].note_asked(sale, 5.try_into().unwrap()).unwrap();
         assert_eq!(pay(&mut mesh, sale, 5), Err(Refusal::RequestPaid(send)));
     }
 }
 
-/// An expected failure: an old disk cannot tell a request whose reading it has lost from one with no amount.
 #[test]
-#[should_panic(expected = "only a part is paid")]
-fn a_request_that_only_a_lost_disk_has_read_can_be_paid_in_parts() {
+fn a_request_that_only_a_lost_disk_has_read_is_not_called_paid_and_is_paid_once_it_is_read_again() {
     let (mut mesh, sale) = village("LGFF");
     let (old, asked) = (mesh.backup(PAYER), 10.try_into().unwrap());
     mesh[PAYER].note_asked(sale, asked).unwrap();
     mesh.start_from(PAYER, old);
     meet(&mut mesh);
-    pay(&mut mesh, sale, 3).unwrap();
-    let second = pay(&mut mesh, sale, 4);
+    let first = pay(&mut mesh, sale, 3).unwrap();
+    assert_eq!(pay(&mut mesh, sale, 4), Err(Refusal::RequestUnread(first)));
 
     mesh[PAYER].note_asked(sale, asked).unwrap();
-    pay(&mut mesh, sale, 3).expect("she has read it again");
-    assert!(second.is_ok(), "only a part is paid: {second:?}");
+    let second = pay(&mut mesh, sale, 7).expect("she has read it again");
+    assert_eq!(pay(&mut mesh, sale, 1), Err(Refusal::RequestPaid(second)));
 }

@@ -91,6 +91,7 @@ pub fn run(command: Command) -> Result<()> {
             new.check_is_free()?;
             new.write(&Identity { key: SecretKey::from_seed(rand::random()), enrolment: None })?;
             unused_key::mark(&new.file.key)?;
+            limit_copy::mark_default(&new.file.key)?;
             eprintln!("Write down its recovery phrase: kestrel key phrase --key {}", new.file.key.display());
         }
         Command::Address { key } => println!("{}", KeyFile::read(&key)?.public.address()),

@@ -228,7 +228,8 @@ impl FirstRun {
         let origin = applicant.origin();
         *stage = Stage::HasKey(applicant.into());
         if origin == KeyOrigin::New {
-            Ok(unused_key::mark(&self.key_file)?)
+            unused_key::mark(&self.key_file)?;
+            Ok(limit_copy::mark_default(&self.key_file)?)
         } else {
             Ok(limit_copy::mark_unknown(&self.key_file)?)
         }

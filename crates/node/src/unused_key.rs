@@ -6,6 +6,8 @@
 //!
 //! To lose the marker costs only that wait, but to count it twice could fork the account. So it names the key file by
 //! inode and change time, and does not count beside a file that was copied, renamed or restored from a backup.
+//!
+//! `kestrel forge` writes `KEY.forged` in the same way. Such a key has blocks to wait for, but has served no sale.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -25,6 +27,17 @@ pub fn mark(key_file: &Path) -> Result<(), BadFile> {
     files::at(&marker, || files::replace(&marker, 0o600, fingerprint(key_file)?.as_bytes()))
 }
 
+/// Records that `kestrel forge` has signed with the key in this file, and that it has never run a node.
+pub fn mark_forged(key_file: &Path) -> Result<(), BadFile> {
+    let marker = files::beside_key(key_file, ".forged")?;
+    files::at(&marker, || fs::write(&marker, fingerprint(key_file)?))
+}
+
+/// [`take`] for that marker. One that cannot be removed does not count.
+pub(crate) fn take_forged(key_file: &Path) -> bool {
+    take_marker(key_file, ".forged").unwrap_or(false)
+}
+
 /// Whether the marker shows that the key is unused.
 pub(crate) fn is_marked(key_file: &Path) -> bool {
     let Ok(marker) = files::beside_key(key_file, ".unused") else { return false };
@@ -35,7 +48,11 @@ pub(crate) fn is_marked(key_file: &Path) -> bool {
 ///
 /// A marker that cannot be removed is an error, since it would count at a later start.
 pub fn take(key_file: &Path) -> Result<bool, BadFile> {
-    let marker = files::beside_key(key_file, ".unused")?;
+    take_marker(key_file, ".unused")
+}
+
+fn take_marker(key_file: &Path, suffix: &str) -> Result<bool, BadFile> {
+    let marker = files::beside_key(key_file, suffix)?;
     files::at(&marker, || {
         let recorded = match fs::read(&marker) {
             Ok(recorded) if recorded.starts_with(MARKER_START.as_bytes()) => recorded,

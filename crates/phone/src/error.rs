@@ -18,7 +18,7 @@ pub enum Error {
     #[error("this device has not yet caught up with another")]
     NotCaughtUp,
     /// The device is asking about a payment that it may have had and lost.
-    #[error("this device may have lost its record of that payment, and is asking others; try again")]
+    #[error("this device may have lost its record of that payment, and no other has given it back yet; try again")]
     LookingUp,
     /// The node lacks blocks that decide another's balance.
     #[error("this node lacks blocks that decide that account's balance; ask its owner's wallet, or try again later")]

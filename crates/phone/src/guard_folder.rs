@@ -11,19 +11,11 @@ use crate::{Config, StartError};
 /// Opens the guard in the first default folder that works.
 ///
 /// The key's folder may be read-only, and a second node may be running on the same key file.
-pub(crate) fn open_default(device: &mut Device<Folder>, config: &Config) {
-    if device.owner().is_none() {
-        return;
+pub(crate) fn open_default(device: &mut Device<Folder>, config: &Config) -> Result<(), StartError> {
+    if device.owner().is_none() || default_folders(config).any(|folder| open(device, config, &folder).is_ok()) {
+        return Ok(());
     }
-    for folder in default_folders(config) {
-        if open(device, config, &folder).is_ok() {
-            return;
-        }
-    }
-    tracing::warn!(
-        "nothing can be written beside the key or the data folder, so a restored data folder may go unnoticed: name a \
-         folder with --guard"
-    );
+    Err(StartError::NoGuard)
 }
 
 /// Opens the guard in this folder. It takes over what earlier runs have left in the default ones.

@@ -40,7 +40,7 @@ pub use calls::changes::{Change, Changes};
 pub use calls::codes::Scanned;
 pub use calls::debts::Debt;
 pub use calls::history::{HistoryFilter, HistoryPage};
-pub use calls::limit::{can_keep_limit_copy, mark_limit_unknown};
+pub use calls::limit::{LimitOrigin, can_keep_limit_copy, limit_origin_in, mark_limit_default, mark_limit_unknown};
 pub use calls::overrule::LastKnownPayment;
 pub use calls::pay::{Order, Payment, hash_of_key, minute};
 pub use calls::payee::{PayeeCheck, PaymentToPayee, PaymentsToPayee};

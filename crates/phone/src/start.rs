@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use kestrel_device::Device;
 use kestrel_lattice::{Network, NodeCertificate};
 use kestrel_link::{Clock, Links, SystemClock, Transports};
-use kestrel_store::Folder;
+use kestrel_store::{Folder, wallet_log_file};
 use kestrel_wallet::Identity;
 
 use crate::calls::limit::LimitFile;
@@ -83,6 +83,12 @@ pub enum StartError {
     /// That folder cannot be the guard's.
     #[error("{}: the guard must be outside the data folder, or a restore would put it back too", .0.display())]
     GuardInDataFolder(PathBuf),
+    /// No default folder can be the guard's.
+    #[error(
+        "nothing can be written beside the key or the data folder, so a restored data folder would go unnoticed: name a \
+         folder for the guard with --guard"
+    )]
+    NoGuard,
     /// Links cannot be started.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
@@ -95,6 +101,7 @@ pub enum StartError {
 pub struct Recovered {
     device: Device<Folder>,
     config: Config,
+    limit: LimitFile,
     has_guard: bool,
 }
 
@@ -105,6 +112,8 @@ impl Recovered {
             return Err(StartError::NotEnrolled);
         }
         let certificate = checked_certificate(&config)?;
+        let owner = config.identity.address();
+        let had_wallet_log = config.data.join(wallet_log_file(&owner)).exists();
         let open = if config.light { Device::open_light } else { Device::open };
         let mut device = Folder::create(&config.data)
             .and_then(|folder| open(folder, &config.network, config.identity.clone(), rand::random()))
@@ -113,7 +122,12 @@ impl Recovered {
         if let Some(certificate) = certificate {
             device.certify(certificate);
         }
-        Ok(Self { device, config, has_guard: false })
+        // A start on an empty folder may have been killed before it got this far.
+        let is_folder_empty =
+            device.owner().is_some_and(|owner| !had_wallet_log || owner.has_lost_chain() && !owner.has_logged_block());
+        let limit =
+            LimitFile::read(config.data.join(format!("limit-{owner}")), config.limit_copy.clone(), is_folder_empty);
+        Ok(Self { device, config, limit, has_guard: false })
     }
 
     /// What was recovered.
@@ -126,7 +140,13 @@ impl Recovered {
     /// Call it at most once in a key's life. For a key that has signed elsewhere, it could fork the account.
     pub fn declare_new_key(&mut self) -> io::Result<()> {
         tracing::info!("this is the first start of a new key");
+        self.limit.declare_new_key()?;
         self.device.declare_new_key()
+    }
+
+    /// See [`Device::declare_first_start`].
+    pub fn declare_first_start(&mut self) {
+        self.device.declare_first_start();
     }
 
     /// Keeps the guard in this folder in place of [`Config::guard_folder`], and fails if it cannot.
@@ -139,23 +159,23 @@ impl Recovered {
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
     pub fn start(mut self, transports: Transports) -> Result<Running, StartError> {
         if !self.has_guard {
-            guard_folder::open_default(&mut self.device, &self.config);
+            guard_folder::open_default(&mut self.device, &self.config)?;
         }
         let Self {
             device,
-            config: Config { network, identity, data, limit_copy, pin_file, callers_file, sizes, clock, .. },
+            config: Config { network, identity, data, pin_file, callers_file, sizes, clock, .. },
+            limit,
             ..
         } = self;
         let owner = identity.address();
-        let has_lost_folder = device.owner().is_some_and(|owner| owner.has_lost_chain());
-        let limit = LimitFile::read(data.join(format!("limit-{owner}")), limit_copy, has_lost_folder);
         let pin = PinLock::read(pin_file.unwrap_or(data.join(format!("pin-{owner}"))), clock.clone());
         let (returning, look_ups) = Returning::new();
         let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
         let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
         let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
         let callers = driver::Callers::recall(callers_file, &data, &links);
-        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone(), callers)?;
+        let dates = driver::CheckpointDates::open(&data);
+        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone(), callers, dates)?;
         tokio::spawn(look_ups.run(handle.clone()));
         Ok(Running {
             phone: Phone::new(handle, clock, limit, pin, owner),

@@ -14,7 +14,7 @@ use kestrel_wallet::{Check, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::calls::limit::Setting;
+use crate::calls::limit::{LimitOrigin, Setting};
 use crate::text::{optional_text, text};
 use crate::{Error, ServedBefore, UnfinishedSale};
 
@@ -23,6 +23,7 @@ pub struct View<'a> {
     device: &'a Device<Folder>,
     pub page: Page<'a>,
     limit: Limit,
+    limit_origin: LimitOrigin,
 }
 
 /// The owner's money, and whether the wallet can pay.
@@ -45,6 +46,8 @@ pub struct Summary {
     pub last_known_balance: Option<u64>,
     /// How much provisional money the owner will hold, in cents.
     pub limit: u64,
+    /// Whether that is the default, was chosen by her, or is 0 since her own was lost with a phone or a file.
+    pub limit_origin: LimitOrigin,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
     pub payments: u32,
     /// How many payments to the owner the history cannot list for now. See its `undecided`.
@@ -108,7 +111,9 @@ pub struct Money {
     pub unclaimed: u64,
     /// What flips have taken from her, less what was recovered or repaid. Setting the limit writes off the part that is final.
     pub lost: u64,
-    /// `provisional`, `confirmed`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
+    /// The same for the rejected payments of which only a lost disk knew whether she had handed over goods.
+    pub may_have_lost: u64,
+    /// `provisional`, `confirmed`, what can flip of `unclaimed`, `lost` and `may_have_lost`. This is held against the limit.
     pub at_risk: u64,
     /// What the owner owes for rejected payments. See `GET /v1/debts`.
     pub owed: u64,
@@ -164,6 +169,9 @@ pub struct HistoryEntry {
     pub time: Option<u64>,
     /// Whether only the day of `time` is known, in UTC. The send is dated by the day, and this device lacks its note.
     pub day_only: bool,
+    /// For a payment to the owner, this device's clock when it arrived, in seconds since 1970 and to the minute. It is not known for
+    /// one that came while the wallet was catching up, since a lost disk may have had it long before.
+    pub arrived: Option<u64>,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
@@ -259,7 +267,7 @@ impl<'a> View<'a> {
     pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
         let mut page = device.page(Limit { cents: setting.cents, written_off: 0 });
         page.write_off(&setting.written_off);
-        Self { limit: page.limit(), page, device }
+        Self { limit: page.limit(), limit_origin: setting.origin, page, device }
     }
 
     pub fn losses_to_write_off(&self) -> Vec<BlockId> {
@@ -331,11 +339,13 @@ impl<'a> View<'a> {
                 provisional: proved.saturating_sub(money.balance - money.provisional),
                 unclaimed: money.unclaimed,
                 lost: money.lost,
+                may_have_lost: money.may_have_lost,
                 at_risk: money.at_risk,
                 owed: account.owed,
                 due: account.due,
             }),
             limit: self.limit.cents,
+            limit_origin: self.limit_origin,
             payments: account.next_number,
             undecided: self.undecided().len(),
             may_sign: device.may_sign(),
@@ -385,6 +395,7 @@ impl<'a> View<'a> {
         }
         let is_live_income = direction == Direction::In && state.stage() != Stage::Rejected;
         let seconds = |minute| u64::from(minute) * 60;
+        let arrived = self.device.owner().and_then(|owner| owner.arrived(&id));
         Ok(HistoryEntry {
             id,
             number,
@@ -403,6 +414,7 @@ impl<'a> View<'a> {
             repays,
             time: self.time_of(&row),
             day_only: row.day.is_some() && self.device.note(&id).is_none(),
+            arrived: arrived.filter(|it| !it.was_catching_up).and_then(|it| it.minute).map(seconds),
             stage: state.stage(),
             verdict: if self.device.has_lost_verdict(&id) { None } else { Some(proved) },
             shown: state.status.verdict,

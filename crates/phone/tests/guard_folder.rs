@@ -28,6 +28,22 @@ async fn a_host_has_a_guard_by_default_and_keeps_it_when_it_names_a_folder() -> 
     Ok(())
 }
 
+/// A file stands where each default folder would be.
+#[tokio::test]
+async fn a_host_with_no_place_for_its_guard_does_not_start() -> Result<()> {
+    let village = Village::new()?;
+    let config = village.enrol();
+    let (beside_data, named) = (config.data.with_added_extension("guard"), config.data.with_extension("elsewhere"));
+    fs::write(&beside_data, "")?;
+    fs::write(&named, "")?;
+    let config = Config { guard_folder: Some(named), ..config };
+    let refusal = village.start(OWNER, config.clone()).err().expect("it runs with no guard");
+    assert!(matches!(refusal.downcast_ref(), Some(StartError::NoGuard)), "{refusal}");
+
+    fs::remove_file(beside_data)?;
+    Ok(village.start(OWNER + 1, config)?.stop().await?)
+}
+
 #[test]
 fn a_guard_in_the_data_folder_is_refused_however_it_is_spelt() -> Result<()> {
     let village = Village::new()?;

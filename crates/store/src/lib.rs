@@ -32,7 +32,7 @@ pub use format::{FORMAT, OLDEST_FORMAT, UPGRADE_MARKER};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
 pub use record_log::{RecordLog, Records, ReplaceError};
-pub use wallet_log::{WalletLog, check_format, mark_upgraded};
+pub use wallet_log::{WalletLog, check_format, mark_upgraded, wallet_log_file};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -52,7 +52,7 @@ struct Numbered<T> {
 impl<F: File> WalletLog<F> {
     /// Opens or starts an account's log, and reads it. Each account has its own, so a folder can change hands.
     pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, owner: &Address) -> io::Result<(Self, Vec<T>)> {
-        let mut file = disk.open(&name_of(owner))?;
+        let mut file = disk.open(&wallet_log_file(owner))?;
         let (mut at, mut records) = (0, BTreeMap::new());
         while at < file.bytes().len() {
             let Some((record, after)) = unframe(&file.bytes()[at..], MARK) else {
@@ -156,7 +156,7 @@ impl<F: File> WalletLog<F> {
             copy.extend(frame_alone(&record).map_err(ReplaceError::Harmless)?);
         }
         let padding = vec![0; self.file.page_size()];
-        self.file = replace_file(disk, &name_of(owner), &[&copy[..]; COPIES].join(&padding[..]))?;
+        self.file = replace_file(disk, &wallet_log_file(owner), &[&copy[..]; COPIES].join(&padding[..]))?;
         (self.written, self.synced, self.compacted_len) = (count, count, self.file.bytes().len());
         self.on_one_page.clear();
         Ok(())
@@ -217,7 +217,8 @@ pub fn mark_upgraded(disk: &mut impl Disk, log_format: u32) -> io::Result<()> {
     marker.sync()
 }
 
-fn name_of(owner: &Address) -> String {
+/// The name of an owner's wallet log in a data folder.
+pub fn wallet_log_file(owner: &Address) -> String {
     format!("{PREFIX}{owner}.log")
 }
 

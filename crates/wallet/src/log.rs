@@ -65,22 +65,27 @@ pub enum LogEntry {
     Nearby(Nearby),
     /// She holds this against a payment to her.
     Doubt(BlockId, Doubt),
-    /// A disk that is since lost may have accepted payments of any minute before this, and left no receive elsewhere.
+    /// A disk that is since lost may have accepted payments, and left no receive elsewhere. The number is ignored: earlier
+    /// builds compared it with the payers' calendars.
     SalesForgotten(u32),
-    /// The guard names this send of a batch, and an earlier [`LogEntry::SalesForgotten`] has allowed for its loss.
+    /// The guard names this send as one that a lost disk had accepted for a batch.
     BatchLost(BlockId),
     /// A payment to her has reached this disk, unclaimed. It goes before her receive.
     Arrived(BlockId, Arrived),
     /// A screen is about to show her this answer for a payment. It is synced first.
     Served(BlockId, Served),
+    /// A lost disk has accepted this payment, or may have. It is rejected for good, and no receive names it.
+    LostUnclaimed(BlockId, Loss),
+    /// She has read a request that leaves the amount to her.
+    AskedAny(Sale),
 }
 
-/// A payment that the owner has claimed, and that is rejected for good.
+/// A payment that the owner has counted on, and that is rejected for good.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// The cents that were sent, or the most that she can have counted on if that is less.
     pub cents: u64,
-    /// Those that were recovered.
+    /// Those that were recovered. If she has not claimed it, they include what was repaid.
     pub moved: u64,
 }
 

@@ -27,6 +27,13 @@ pub struct Order {
     pub minute: u32,
 }
 
+impl Order {
+    /// The first 16 bits of its key's hash.
+    pub fn tag(&self) -> u16 {
+        u16::from_le_bytes([self.request.0[0], self.request.0[1]])
+    }
+}
+
 /// Why nothing was signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -61,6 +68,11 @@ pub enum Refusal {
     /// The owner has paid the order's request in full. This is her last payment towards it.
     #[error("this wallet has already paid that request, in {0}; nothing was paid now")]
     RequestPaid(BlockId),
+    /// The owner has made this payment towards the order's request, and this disk does not know what the request asks for.
+    #[error(
+        "this wallet has paid {0} towards that request, and must read it to know what is left; nothing was paid now"
+    )]
+    RequestUnread(BlockId),
     /// The order is for more than is left of its request.
     #[error("that is more than the {left} cents that are left to pay of that request; nothing was paid now")]
     OverRequest {

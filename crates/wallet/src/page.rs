@@ -8,7 +8,7 @@ use kestrel_proof::Flag;
 
 use crate::advice::{Advice, Facts};
 use crate::claims::is_safe_to_claim;
-use crate::history::{Direction, History, Money, Stage, State};
+use crate::history::{Direction, History, LostCents, Money, Stage, State};
 use crate::owner::day_of;
 use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
@@ -27,6 +27,8 @@ pub struct Page<'a> {
     owner: &'a Owner,
     view: Box<dyn View + 'a>,
     limit: Limit,
+    /// The part of [`Limit::written_off`] that she only may have lost.
+    possible_written_off: u64,
     /// See [`Facts::lacks_a_sale`].
     unknown_sales: Vec<BlockId>,
 }
@@ -110,12 +112,13 @@ pub enum Loss {
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
     pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, unknown_sales: Vec<BlockId>) -> Self {
-        Self { owner, view, limit, unknown_sales }
+        Self { owner, view, limit, possible_written_off: 0, unknown_sales }
     }
 
     /// Counts these of her [`Page::final_losses`] and unknown sales against her limit no longer.
     pub fn write_off(&mut self, sends: &BTreeSet<BlockId>) {
-        self.limit.written_off = sends.iter().map(|send| self.final_loss(send)).fold(0, u64::saturating_add);
+        let losses: LostCents = sends.iter().map(|send| self.final_loss_parts(send)).sum();
+        (self.limit.written_off, self.possible_written_off) = (losses.total(), losses.possible);
         self.unknown_sales.retain(|send| !sends.contains(send));
     }
 
@@ -185,14 +188,18 @@ impl<'a> Page<'a> {
 
     /// The payments in which she has lost money for good.
     pub fn final_losses(&self) -> Vec<BlockId> {
-        let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good() > 0);
+        let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good().total() > 0);
         losses.map(|(number, _)| self.view.id_of(*number)).chain(self.owner.noted_losses().copied()).collect()
     }
 
     /// What one payment adds to her final losses. That is nothing once her device has forgotten it.
     pub fn final_loss(&self, id: &BlockId) -> u64 {
-        let listed = self.number_of(id).map_or(0, |number| self.history().entries()[&number].lost_for_good());
-        listed.saturating_add(self.owner.unlisted_loss(&*self.view, id))
+        self.final_loss_parts(id).total()
+    }
+
+    fn final_loss_parts(&self, id: &BlockId) -> LostCents {
+        let listed = self.number_of(id).map(|number| self.history().entries()[&number].lost_for_good());
+        listed.unwrap_or_default().plus(self.owner.unlisted_loss(&*self.view, id))
     }
 
     /// The address at the other end of a payment in the history. That costs far less than its [`Page::row`].
@@ -279,9 +286,16 @@ impl<'a> Page<'a> {
 
     fn money(&self) -> Money {
         let money = self.history().money();
-        let written_off = self.limit.written_off.min(money.lost_for_good);
-        let lost_for_good = money.lost_for_good - written_off;
-        Money { lost: money.lost - written_off, lost_for_good, at_risk: money.at_risk - written_off, ..money }
+        let for_good = money.lost_for_good;
+        let known = (self.limit.written_off - self.possible_written_off).min(for_good.known);
+        let possible = self.possible_written_off.min(for_good.possible);
+        Money {
+            lost: money.lost - known,
+            may_have_lost: money.may_have_lost - possible,
+            lost_for_good: LostCents { known: for_good.known - known, possible: for_good.possible - possible },
+            at_risk: money.at_risk.saturating_sub(known).saturating_sub(possible),
+            ..money
+        }
     }
 }
 

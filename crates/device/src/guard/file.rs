@@ -66,6 +66,11 @@ impl Receives {
         (self.parent, self.sends) = (Some(parent), sends);
     }
 
+    /// Whether this send is in the batch, or has one of these receives.
+    pub fn names(&self, send: Hash) -> bool {
+        self.batch.iter().chain(&self.sends).any(|named| named.hash == send)
+    }
+
     /// The blocks that lead from `head` to `last`, or none if these do not.
     pub fn between(&self, network: &Network, head: BlockId, last: BlockId) -> Vec<Block> {
         let Some(mut id) = self.parent else { return Vec::new() };

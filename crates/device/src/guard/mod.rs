@@ -26,8 +26,10 @@ pub(crate) struct Guard<D> {
     file: GuardFile<D>,
     record: Record,
     receives: Receives,
-    /// The record that the file is known to have. None after a failed write.
-    written: Option<Record>,
+    /// The record of the last write that worked.
+    written: Record,
+    /// Whether one has failed since, and may have torn the file.
+    is_unwritable: bool,
     /// The last block of the wallet log that has been compared with the record's.
     logged: Option<BlockId>,
     /// Whether the data folder has been behind the record's finality since the start, and the owner has not overruled that.
@@ -83,7 +85,8 @@ impl<D: Disk> Device<D> {
         }
         let has_old_light_log = self.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
         let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
-        self.guard = Some(Guard { file, record, receives, written: Some(record), logged, is_ahead, lost_batch });
+        self.guard =
+            Some(Guard { file, record, receives, written: record, is_unwritable: false, logged, is_ahead, lost_batch });
         self.await_guarded_finality();
         if has_old_light_log {
             self.distrust_root_at_start();
@@ -104,7 +107,8 @@ impl<D: Disk> Device<D> {
             }
         }
         if !unlogged.is_empty() {
-            self.lost_sales = LostSales::Batch;
+            let is_list_whole = last.is_none_or(|last| self.guard.as_ref().is_some_and(|it| it.receives.names(last)));
+            self.lost_sales = LostSales::Batch { is_list_whole };
             self.await_income();
         }
         Ok(())
@@ -115,11 +119,6 @@ impl<D: Disk> Device<D> {
         if let Some(guard) = &mut self.guard {
             guard.record.batched = send;
         }
-    }
-
-    /// Whether the guard names this block, and the wallet log lacks it. Her other phone's longer branch may have ended the wait for it.
-    pub(crate) fn lacks_guarded_block(&self, id: &BlockId) -> bool {
-        self.guard.as_ref().is_some_and(|guard| guard.record.block == Some(*id) && guard.logged != Some(*id))
     }
 
     /// See [`Guard::lost_batch`].
@@ -134,7 +133,7 @@ impl<D: Disk> Device<D> {
             payment.is_some_and(|it| it.claimed_at.is_some() || it.judgement.is_final && it.judgement.moved == 0)
         };
         guard.lost_batch.retain(|send| !is_back(send));
-        if guard.written != Some(guard.record) || guard.logged != account.owner.last_logged() {
+        if guard.written != guard.record || guard.logged != account.owner.last_logged() {
             // She signs no receive of a lost batch's send that has moved nothing, so another restore would forget that loss.
             let is_unclaimed_loss = |send: &&BlockId| {
                 let view = self.role.view();
@@ -217,7 +216,13 @@ impl<D: Disk> Device<D> {
             (guard.logged, guard.record.block) = (logged, logged);
             guard.receives.end_in(&*self.role.view(), block);
         }
-        guard.save(network);
+        if let Err(error) = guard.save(network)
+            && guard.lacks_sale_or_block()
+        {
+            // That must not leave, and nothing else would hold it back.
+            self.cx.note_sync(Err(io::Error::new(error.kind(), format!("cannot write the guard: {error}"))));
+            return;
+        }
 
         let is_beyond_folder = guard.record.finality.checkpoint_in(network) > in_folder;
         guard.is_ahead &= is_beyond_folder;
@@ -227,10 +232,10 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Records the device's finality, which is durable by then. Call it before a client is told of it.
-    pub(crate) fn guard_finality(&mut self) {
+    /// Records the device's finality, which is durable by then. No client is told of it unless this succeeds.
+    pub(crate) fn guard_finality(&mut self) -> bool {
         let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
-        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
+        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return true };
         let guarded = guard.record.finality.checkpoint_in(network);
         if guarded < shown || guarded > in_folder && !guard.is_ahead {
             guard.record.finality = Finality::at(network, shown);
@@ -238,7 +243,12 @@ impl<D: Disk> Device<D> {
         if let Some(wallet) = self.role.wallet() {
             guard.record.finality_serial = guard.record.finality_serial.max(wallet.finality_serial());
         }
-        guard.save(network);
+        guard.save(network).is_ok()
+    }
+
+    /// Whether the last write of the guard has failed. The owner then signs and accepts nothing, and each flush tries again.
+    pub(crate) fn is_guard_unwritable(&self) -> bool {
+        self.guard.as_ref().is_some_and(|guard| guard.is_unwritable)
     }
 
     /// The last checkpoint on which an answer of this role can rest.
@@ -256,18 +266,24 @@ impl<D: Disk> Device<D> {
 }
 
 impl<D: Disk> Guard<D> {
-    /// Brings the file up to date. A guard that cannot be written stops no trade, and each flush tries again.
-    fn save(&mut self, network: &Network) {
-        if self.written == Some(self.record) {
-            return;
+    fn lacks_sale_or_block(&self) -> bool {
+        (self.written.block, self.written.batched) != (self.record.block, self.record.batched)
+    }
+
+    /// Brings the file up to date.
+    fn save(&mut self, network: &Network) -> io::Result<()> {
+        if self.written == self.record && !self.is_unwritable {
+            return Ok(());
         }
-        let has_receives =
-            self.written.is_some_and(|it| (it.block, it.batched) == (self.record.block, self.record.batched));
-        let result = self.file.write(network, &self.record, if has_receives { None } else { Some(&self.receives) });
-        if let (Err(error), Some(_)) = (&result, self.written) {
-            tracing::warn!("cannot write the guard, so a restored data folder may go unnoticed: {error}");
+        let receives = if self.is_unwritable || self.lacks_sale_or_block() { Some(&self.receives) } else { None };
+        let result = self.file.write(network, &self.record, receives);
+        match &result {
+            Ok(()) => self.written = self.record,
+            Err(_) if self.is_unwritable => {}
+            Err(error) => tracing::error!("cannot write the guard, so nothing is signed or called final: {error}"),
         }
-        self.written = if result.is_ok() { Some(self.record) } else { None };
+        self.is_unwritable = result.is_err();
+        result
     }
 }
 

@@ -9,6 +9,7 @@ use kestrel_lattice::{Block, BlockId, Body, Hash, Purpose, StoredProof, Verdict}
 use kestrel_light::{Item, Message as Light, Want};
 use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::Config;
+use kestrel_wallet::history::Money;
 use kestrel_wallet::page::Limit;
 
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
@@ -19,9 +20,20 @@ const STALL: usize = 3;
 /// This account has no device.
 const STRANGER: usize = 4;
 
-fn lost(mesh: &mut Mesh) -> Option<u64> {
+fn money(mesh: &mut Mesh) -> Option<Money> {
     while !mesh[STALL].review_history() {}
-    Some(mesh[STALL].page(Limit { cents: 10_000, written_off: 0 }).summary().money?.lost)
+    mesh[STALL].page(Limit { cents: 10_000, written_off: 0 }).summary().money
+}
+
+fn lost(mesh: &mut Mesh) -> Option<u64> {
+    Some(money(mesh)?.lost)
+}
+
+/// What she has lost, and what she may have lost. Both count against her limit.
+fn losses(mesh: &mut Mesh) -> Option<[u64; 2]> {
+    let Money { lost, may_have_lost, at_risk, .. } = money(mesh)?;
+    assert!(at_risk >= lost + may_have_lost);
+    Some([lost, may_have_lost])
 }
 
 /// She claims some payments of 50 cents. They lose, and so many honest ones follow.
@@ -76,13 +88,11 @@ fn claim_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Mesh 
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
     mesh.wait(60);
     assert!(mesh.is_claimed(STALL, &send) && mesh.verdict(STALL, &send) == Some(Verdict::Unfunded));
-    assert_eq!(lost(&mut mesh), Some(0));
+    assert_eq!(losses(&mut mesh), Some([0, 0]));
     mesh
 }
 
-/// Its date is before her first start, so it looks like a sale that went with an earlier disk.
 #[test]
-#[should_panic(expected = "a loss that she never had")]
 fn a_backdated_payment_that_comes_already_rejected_is_no_loss() {
     let mut mesh = Mesh::new("LGlF");
     mesh.town.pay(STRANGER, CHEAT, BALANCE - 1);
@@ -91,14 +101,48 @@ fn a_backdated_payment_that_comes_already_rejected_is_no_loss() {
     mesh.publish_to(LEDGER);
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
     mesh.wait(60);
-    assert_eq!(lost(&mut mesh).unwrap(), 0, "a loss that she never had");
+    assert_eq!(losses(&mut mesh), Some([0, 0]), "a loss that she never had");
 }
 
-fn lost_after_a_lost_disk(mesh: &mut Mesh) -> Option<u64> {
+/// The payment may be a sale that went with her disk, whatever its payer's calendar says.
+#[test]
+fn the_date_of_a_rejected_payment_decides_no_loss() {
+    let dates = [2, MINUTE / 2, MINUTE, MINUTE + 3 * 24 * 60, u32::MAX - 1];
+    for (kinds, has_lost_disk) in [("LGll", true), ("LGlF", true), ("LGll", false), ("LGlF", false)] {
+        for (minute, recovered) in dates.into_iter().zip([1, 7, 1, 7, 1]) {
+            let mut mesh = Mesh::new(kinds);
+            if has_lost_disk {
+                lost_after_a_lost_disk(&mut mesh);
+                mesh.cut_off(STALL);
+            }
+            mesh.town.pay(STRANGER, CHEAT, BALANCE - recovered);
+            mesh.town.sign(STRANGER, Body::send(mesh.address(STALL), BALANCE.try_into().unwrap(), minute));
+            mesh.town.anchor();
+            mesh.publish_to(LEDGER);
+            mesh.chain(&[LEDGER, GATEWAY, STALL]);
+            let possible = if has_lost_disk { BALANCE - recovered } else { 0 };
+            for _ in 0..2 {
+                mesh.wait(60);
+                assert_eq!(losses(&mut mesh), Some([0, possible]), "{kinds}, minute {minute}");
+                assert!(mesh[STALL].keep_all());
+                mesh.cut_power(STALL);
+                mesh.join(GATEWAY, STALL);
+            }
+
+            mesh.wait(60);
+            money(&mut mesh);
+            let mut page = mesh[STALL].page(Limit { cents: 10_000, written_off: 0 });
+            page.write_off(&page.final_losses().into_iter().collect());
+            assert_eq!(page.summary().money.map(|it| [it.may_have_lost, it.at_risk]), Some([0, 0]));
+        }
+    }
+}
+
+fn lost_after_a_lost_disk(mesh: &mut Mesh) -> Option<[u64; 2]> {
     mesh.lose_disk(STALL);
     mesh.join(GATEWAY, STALL);
     mesh.wait(60);
-    lost(mesh)
+    losses(mesh)
 }
 
 fn drop_the_gateways_tags(mesh: &mut Mesh) {
@@ -109,19 +153,19 @@ fn drop_the_gateways_tags(mesh: &mut Mesh) {
 fn a_lost_disk_adds_no_loss_of_money_that_the_payer_never_had() {
     let mut mesh = claim_what_was_recovered("LGlF", 1, 50 * BALANCE);
     drop_the_gateways_tags(&mut mesh);
-    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(1));
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, 1]));
 }
 
 #[test]
 fn nor_does_it_add_one_of_money_that_the_payer_had_spent() {
     let mut mesh = claim_what_was_recovered("LGlF", BALANCE - 1, BALANCE);
-    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0));
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, 0]));
 }
 
 #[test]
 fn nor_does_it_add_any_on_a_light_wallet() {
     let mut mesh = claim_what_was_recovered("LGll", 1, 50 * BALANCE);
-    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0));
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, 0]));
 }
 
 #[test]
@@ -131,22 +175,21 @@ fn a_loss_that_she_never_had_ends_for_good_when_she_meets_any_neighbour_from_bef
         mesh.join(CHEAT, STALL);
         mesh.wait(5);
         drop_the_gateways_tags(&mut mesh);
-        assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(BALANCE - 1));
+        assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, BALANCE - 1]));
         mesh.join(CHEAT, STALL);
-        mesh.within(5, |mesh| lost(mesh) == Some(0));
+        mesh.within(5, |mesh| losses(mesh) == Some([0, 0]));
         mesh.start_from(STALL, mesh.disk(STALL).copy());
         mesh.join(GATEWAY, STALL);
         mesh.wait(60);
-        assert_eq!(lost(&mut mesh), Some(0), "{kinds}");
+        assert_eq!(losses(&mut mesh), Some([0, 0]), "{kinds}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a loss that she never had")]
 fn a_lost_disk_adds_no_loss_though_no_neighbour_has_her_tag() {
     let mut mesh = claim_what_was_recovered("LGll", BALANCE - 1, BALANCE);
     drop_the_gateways_tags(&mut mesh);
-    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some(0), "a loss that she never had");
+    assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, BALANCE - 1]), "a loss that she never had");
 }
 
 /// The ledger has anchored one block of the cheat's. She has claimed every `spacing`th block of his rival branch, of which

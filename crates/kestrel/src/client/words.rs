@@ -54,8 +54,12 @@ pub(super) fn overruled(answer: &Value) -> String {
 pub(super) fn balance(wallet: &Value) -> String {
     let shown = ["balance", "final", "provisional"].into_iter();
     let shown = shown.chain(["shown"].into_iter().filter(|part| wallet[part] != wallet["balance"]));
-    let shown = shown.chain(["unclaimed", "lost", "owed"].into_iter().filter(|part| wallet[part] != 0));
-    shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
+    let shown =
+        shown.chain(["unclaimed", "lost", "may_have_lost", "owed"].into_iter().filter(|part| wallet[part] != 0));
+    shown
+        .map(|part| format!("{} {:>2$}", part.replace('_', " "), amount(&wallet[part]), 23 - part.len()))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 /// What is wrong with an account that has this standing. It is empty if nothing is.
@@ -83,8 +87,20 @@ pub(super) fn last_known(payment: &Value) -> String {
     format!("{}  -{} to {}", time(payment), amount(&payment["amount"]), text(&payment["with"]))
 }
 
+/// When it arrived here, or else its payer's date.
 fn time(payment: &Value) -> String {
-    let time = payment["time"].as_i64().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    date(payment["arrived"].as_i64().or(payment["time"].as_i64()))
+}
+
+/// Its payer's date, if that is far from its arrival.
+fn payers_time(payment: &Value) -> Option<String> {
+    let (arrived, said) = (payment["arrived"].as_i64()?, payment["time"].as_i64()?);
+    let hours = if payment["day_only"] == true { 25 } else { 1 };
+    if arrived.abs_diff(said) > hours * 3600 { Some(date(Some(said))) } else { None }
+}
+
+fn date(seconds: Option<i64>) -> String {
+    let time = seconds.and_then(|seconds| Timestamp::from_second(seconds).ok());
     time.map(|time| time.to_zoned(TimeZone::system()).strftime("%F %R").to_string()).unwrap_or_default()
 }
 
@@ -120,6 +136,9 @@ pub(super) fn history(payments: &Value) -> String {
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
         let mut line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time(payment), text(&payment["with"]));
+        if let Some(said) = payers_time(payment) {
+            line += &format!("\n    the payer's clock said {said}");
+        }
         if let Some(words) = payment["note"]["words"].as_str()
             && !words.is_empty()
         {

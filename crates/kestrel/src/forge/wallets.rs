@@ -2,15 +2,21 @@
 //!
 //! Every wallet starts with the trace's first row. A payment that is received answers a request of its payee's. So a day later, on a
 //! side that is cut off, it is dated by the day and claimed in a batch, unless it is its payer's first on that side.
+//!
+//! Each payer restarts once in three days, at an hour of its own. Its next send has the exact minute and an order's tag. The day that
+//! a stall lets pass after a start, before it offers the day again, is left out: `--exact-minutes` shows the most that this costs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockId, Day};
+use kestrel_lattice::{Address, BlockId, Body, Day};
+use kestrel_node::api::hash_of_key;
 use kestrel_sync::Config;
-use kestrel_wallet::MOST_IN_BATCH;
+use kestrel_wallet::{MOST_IN_BATCH, Order};
 
 use super::AGENCY;
 use super::trace::Row;
+
+const RESTART_EVERY_S: u64 = 3 * 24 * 60 * 60;
 
 /// The wallets of one side, by account number.
 #[derive(Clone)]
@@ -20,6 +26,8 @@ pub struct Wallets {
     started_at: u64,
     today: Day,
     have_sent: BTreeSet<u64>,
+    /// The second of each payer's last send, on this side or before it.
+    last_sent: BTreeMap<u64, u64>,
     /// The money that each has claimed and not spent.
     balances: BTreeMap<u64, i128>,
     batches: BTreeMap<u64, Vec<(BlockId, u64)>>,
@@ -33,8 +41,8 @@ pub struct Claim {
 
 impl Wallets {
     pub fn new(started_at: u64) -> Self {
-        let (have_sent, balances, batches) = Default::default();
-        Self { offers_from: None, started_at, today: Day(0), have_sent, balances, batches }
+        let (have_sent, last_sent, balances, batches) = Default::default();
+        Self { offers_from: None, started_at, today: Day(0), have_sent, last_sent, balances, batches }
     }
 
     /// The same wallets on a side that goes on from here. Any of them may be a restored phone there.
@@ -53,10 +61,28 @@ impl Wallets {
         if balance < row.amount.cents().into() { self.claim_batch(row.payer) } else { Vec::new() }
     }
 
-    /// The minute that a row's send has.
-    pub fn minute(&self, row: &Row) -> u32 {
+    /// A row's send.
+    pub fn send(&self, row: &Row, to: Address) -> Body {
+        let body = Body::send(to, row.amount, self.minute(row));
+        if !self.has_restarted(row) {
+            return body;
+        }
+        let request = hash_of_key(format!("{} {} {}", row.second, row.payer, row.payee).as_bytes());
+        body.with_tag(Some(Order { request, to, amount: row.amount, minute: row.minute }.tag()))
+    }
+
+    /// Whether a row's payer has restarted since its last send.
+    fn has_restarted(&self, row: &Row) -> bool {
+        let hash = hash_of_key(&row.payer.to_le_bytes());
+        let offset = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer")) % RESTART_EVERY_S;
+        let run = |second: u64| (second.saturating_sub(self.started_at) + offset) / RESTART_EVERY_S;
+        let last_sent = self.last_sent.get(&row.payer).copied().unwrap_or(self.started_at);
+        row.payer != AGENCY && run(row.second) > run(last_sent)
+    }
+
+    fn minute(&self, row: &Row) -> u32 {
         let is_offered = row.received && row.payer != row.payee && self.offers_from.is_some_and(|it| row.second >= it);
-        if is_offered && row.payer != AGENCY && self.have_sent.contains(&row.payer) {
+        if is_offered && row.payer != AGENCY && self.have_sent.contains(&row.payer) && !self.has_restarted(row) {
             self.today.minute_in_send()
         } else {
             Day::exact_minute(row.minute)
@@ -67,6 +93,7 @@ impl Wallets {
     pub fn claims_after(&mut self, row: &Row, send: BlockId) -> Vec<Claim> {
         let (is_by_day, cents) = (Day::of_send(self.minute(row)).is_some(), row.amount.cents());
         self.have_sent.insert(row.payer);
+        self.last_sent.insert(row.payer, row.second);
         *self.balances.entry(row.payer).or_default() -= i128::from(cents);
         if !row.received {
             return Vec::new();

@@ -127,8 +127,9 @@ fn the_description_is_true() {
     api.validate_as("HistoryEntry", &told);
     assert_eq!(told["id"], id);
 
-    let unknown = id.replace(".2.", ".9.");
-    for (path, status) in [(&id, 200), (&unknown, 404), (&stall, 422)] {
+    let unheld_own = id.replace(".2.", ".9.");
+    let unknown = format!("{stall}.{}", unheld_own.split_once('.').unwrap().1);
+    for (path, status) in [(&id, 200), (&unknown, 404), (&unheld_own, 503), (&stall, 422)] {
         api.get(&format!("payments/{path}"), status);
         api.get(&format!("history/{path}"), status);
     }

@@ -414,15 +414,18 @@ fn a_client_is_told_when_the_payer_of_an_old_final_payment_forks() {
     PATIENCE.until(|| told.try_iter().any(|event| has(&event, &forked)));
 }
 
+fn limit_of(node: &Node) -> Value {
+    let wallet = get(node, "wallet");
+    json!([wallet["limit"], wallet["limit_origin"]])
+}
+
 fn set_limit(node: &Node, cents: u64) {
     let headers = format!("{}Content-Type: application/json\r\n", node.token().unwrap());
     let answer = node.request("PUT /v1/wallet/limit", &headers, &json!({ "limit": cents }).to_string());
     assert_eq!(answer.unwrap().0, 200);
 }
 
-/// It looks like a key whose owner has never set one.
 #[test]
-#[should_panic(expected = "the limit has risen")]
 fn a_key_that_is_copied_alone_does_not_raise_the_limit() {
     let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n", "");
     let _mainland = village.settle();
@@ -430,7 +433,31 @@ fn a_key_that_is_copied_alone_does_not_raise_the_limit() {
     let dir = village.town.dir.path();
     std::fs::copy(dir.join("net/keys/2.key"), dir.join("copied.key")).unwrap();
     let copied = village.start("copied", "node --light --key copied.key", &["net/all"]);
-    assert!(get(&copied, "wallet")["limit"].as_u64().unwrap() <= 300, "the limit has risen");
+    assert_eq!(limit_of(&copied), json!([0, "restored"]));
+    drop(copied);
+    let copied = village.start("copied", "node --light --key copied.key", &["net/all"]);
+    assert_eq!(limit_of(&copied), json!([0, "restored"]), "a restart has raised it");
+    set_limit(&copied, 0);
+    assert_eq!(limit_of(&copied), json!([0, "chosen"]));
+}
+
+/// Earlier builds wrote no file for the default, and only the cents of a chosen limit.
+#[test]
+fn an_upgraded_phone_keeps_its_limit_and_then_outlasts_a_lost_folder() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n", "");
+    let _mainland = village.settle();
+    let copy = village.town.dir.path().join("net/keys/2.key.limit");
+    let stall = village.light("stall", 2, &["net/all"]);
+    assert_eq!(limit_of(&stall), json!([10_000, "default"]));
+    wait(&stall, "wallet", json!({ "may_sign": true }));
+    drop(stall);
+
+    std::fs::remove_file(&copy).unwrap();
+    for folder in ["stall", "empty"] {
+        assert_eq!(limit_of(&village.light(folder, 2, &["net/all"])), json!([10_000, "default"]), "{folder}");
+    }
+    std::fs::write(&copy, "700").unwrap();
+    assert_eq!(limit_of(&village.light("stall", 2, &["net/all"])), json!([700, "chosen"]));
 }
 
 #[test]

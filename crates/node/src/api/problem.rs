@@ -26,6 +26,7 @@ pub struct Problem {
     /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
     /// Also `bad-note`, for an order's `request` or `words`, and `own-code`, when it answers the owner's own request.
     /// Also `request-paid` and `over-request`, when an order is for more than is left of its `request`.
+    /// Also `request-unread`, when a part of that is paid, and the wallet must read the request to know what is left.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `not-a-code`, and those that begin with `code-`, for another phone's QR code.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
@@ -33,8 +34,8 @@ pub struct Problem {
     /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
-    /// With `maybe-paid`, the id of the payment that this one may be a retry of. With `request-paid` and `over-request`,
-    /// that of the last payment towards the request.
+    /// With `maybe-paid`, the id of the payment that this one may be a retry of. With `request-paid`, `over-request`
+    /// and `request-unread`, that of the last payment towards the request.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     earlier: Option<Box<str>>,
@@ -125,6 +126,7 @@ impl From<Refusal> for Problem {
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::RequestPaid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "request-paid"),
+            Refusal::RequestUnread(_) => (StatusCode::UNPROCESSABLE_ENTITY, "request-unread"),
             Refusal::OverRequest { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "over-request"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
@@ -138,7 +140,9 @@ impl From<Refusal> for Problem {
             Refusal::NoLostIncome => (StatusCode::CONFLICT, "no-lost-income"),
         };
         let (earlier, number) = match refusal {
-            Refusal::MaybePaid(earlier) | Refusal::RequestPaid(earlier) => (Some(earlier), None),
+            Refusal::MaybePaid(earlier) | Refusal::RequestPaid(earlier) | Refusal::RequestUnread(earlier) => {
+                (Some(earlier), None)
+            }
             Refusal::OverRequest { left, earlier } => (earlier, Some(left)),
             _ => (None, None),
         };

@@ -145,6 +145,9 @@ impl Node {
         {
             recovered.declare_new_key()?;
         }
+        if config.key_file.as_deref().is_some_and(unused_key::take_forged) {
+            recovered.declare_first_start();
+        }
         let running = recovered.start(Transports { udp: Some(udp), radio: None })?;
         config.dial.iter().for_each(|address| _ = running.links().dial(address.clone()));
         runtime.spawn(nearby.run(running.links().clone()));

@@ -9,21 +9,37 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use kestrel_lattice::BlockId;
+use serde::Serialize;
 use tokio::sync::{Mutex, watch};
+use utoipa::ToSchema;
 
 use crate::{Error, LockedOrder, Phone, atomic_file};
 
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
 
+/// Where the owner's limit comes from.
+// Of two files that differ, the earlier variant counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum LimitOrigin {
+    /// The limit was lost with a phone or a file, and is 0 until she sets it again.
+    Restored,
+    /// She has set it.
+    Chosen,
+    /// She has never set one.
+    Default,
+}
+
 /// What the owner has set.
 pub struct Setting {
     pub cents: u64,
+    pub origin: LimitOrigin,
     /// The losses that she has written off. They are named, since a total would pass to new losses once these left the history.
     pub written_off: BTreeSet<BlockId>,
 }
 
-/// That, and the file that keeps it: the limit, and then those ids.
+/// That, and the file that keeps it: the limit, its origin, and then those ids.
 pub struct LimitFile {
     path: Mutex<PathBuf>,
     /// Where its copy is kept up to date.
@@ -32,8 +48,11 @@ pub struct LimitFile {
 }
 
 impl Setting {
-    fn of(cents: u64) -> Self {
-        Self { cents, written_off: BTreeSet::new() }
+    const DEFAULT: Self = Self::of(FIRST_LIMIT, LimitOrigin::Default);
+    const UNKNOWN: Self = Self::of(0, LimitOrigin::Restored);
+
+    const fn of(cents: u64, origin: LimitOrigin) -> Self {
+        Self { cents, origin, written_off: BTreeSet::new() }
     }
 
     /// None if there is no such file. A limit that cannot be read must not pass for a higher one, so that is 0.
@@ -42,22 +61,47 @@ impl Setting {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
             text => text.unwrap_or_default(),
         };
-        let mut words = text.split_whitespace();
-        let Some(Ok(cents)) = words.next().map(str::parse) else { return Some(Self::of(0)) };
+        let mut words = text.split_whitespace().peekable();
+        let Some(Ok(cents)) = words.next().map(str::parse) else { return Some(Self::UNKNOWN) };
+        let origin = match words.peek().copied() {
+            Some("default") => LimitOrigin::Default,
+            Some("restored") => LimitOrigin::Restored,
+            _ => LimitOrigin::Chosen,
+        };
         // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
-        Some(Self { cents, written_off: words.filter_map(|word| word.parse().ok()).collect() })
+        Some(Self { cents, origin, written_off: words.filter_map(|word| word.parse().ok()).collect() })
     }
 
     fn write(&self, path: &Path) -> io::Result<()> {
-        let lines = [self.cents.to_string()].into_iter().chain(self.written_off.iter().map(BlockId::to_string));
-        atomic_file::replace(path, 0o600, Vec::from_iter(lines).join("\n").as_bytes())
+        let origin = match self.origin {
+            LimitOrigin::Restored => "restored",
+            LimitOrigin::Chosen => "chosen",
+            LimitOrigin::Default => "default",
+        };
+        let mut lines = vec![format!("{} {origin}", self.cents)];
+        lines.extend(self.written_off.iter().map(BlockId::to_string));
+        atomic_file::replace(path, 0o600, lines.join("\n").as_bytes())
+    }
+
+    fn write_copy(&self, copy: &Path) -> io::Result<()> {
+        Self::of(self.cents, self.origin).write(copy)
     }
 }
 
 /// Records in a [`crate::Config::limit_copy`] that the owner's limit is unknown, as it is for a key that has just been restored
 /// from its phrase. She is then advised to accept only final payments until she sets one.
 pub fn mark_limit_unknown(copy: &Path) -> io::Result<()> {
-    atomic_file::replace(copy, 0o600, b"0")
+    Setting::UNKNOWN.write(copy)
+}
+
+/// Records in a [`crate::Config::limit_copy`] that its key is new, and has the default limit.
+pub fn mark_limit_default(copy: &Path) -> io::Result<()> {
+    Setting::DEFAULT.write(copy)
+}
+
+/// What such a file says of its limit. None if it is missing.
+pub fn limit_origin_in(copy: &Path) -> Option<LimitOrigin> {
+    Setting::read(copy).map(|setting| setting.origin)
 }
 
 /// Whether a file can be written, as a [`crate::Config::limit_copy`] must be.
@@ -66,23 +110,49 @@ pub fn can_keep_limit_copy(copy: &Path) -> bool {
 }
 
 impl LimitFile {
-    /// `has_lost_folder` says that the data folder began empty, though the key may have been used before.
-    pub fn read(path: PathBuf, copy: Option<PathBuf>, has_lost_folder: bool) -> Self {
+    /// `is_folder_empty` says that the data folder has nothing of this key's, which may have been used before.
+    pub fn read(path: PathBuf, copy: Option<PathBuf>, is_folder_empty: bool) -> Self {
         // A copy that cannot be written may be out of date.
         let copy = copy.filter(|copy| can_keep_limit_copy(copy));
         let setting = match (Setting::read(&path), copy.as_deref().and_then(Setting::read)) {
-            (Some(own), Some(copied)) => Setting { cents: own.cents.min(copied.cents), ..own },
+            (Some(own), Some(copied)) => {
+                Setting { cents: own.cents.min(copied.cents), origin: own.origin.min(copied.origin), ..own }
+            }
             (Some(only), None) | (None, Some(only)) => only,
-            (None, None) if has_lost_folder && copy.is_none() => {
-                // The next start will no longer know that the folder was lost.
+            (None, None) if is_folder_empty => {
+                // The next start will no longer know that the folder was empty.
                 if let Err(error) = mark_limit_unknown(&path) {
                     tracing::error!("cannot record that the owner's limit is unknown: {error}");
                 }
-                Setting::of(0)
+                Setting::UNKNOWN
             }
-            (None, None) => Setting::of(FIRST_LIMIT),
+            // Earlier builds wrote no file for the default.
+            (None, None) => Setting::DEFAULT,
         };
-        Self { path: Mutex::new(path), copy, current: watch::Sender::new(Arc::new(setting)) }
+        let file = Self { path: Mutex::new(path), copy, current: watch::Sender::new(Arc::new(setting)) };
+        file.add_missing_copy();
+        file
+    }
+
+    /// A key that has never run has lost no limit.
+    pub fn declare_new_key(&mut self) -> io::Result<()> {
+        let has_copy = self.copy.as_ref().is_some_and(|copy| copy.exists());
+        if self.get().origin == LimitOrigin::Restored && !has_copy {
+            Setting::DEFAULT.write(self.path.get_mut())?;
+            self.current.send_replace(Arc::new(Setting::DEFAULT));
+            self.add_missing_copy();
+        }
+        Ok(())
+    }
+
+    /// An unknown limit gets none, since the right folder may yet be put back.
+    fn add_missing_copy(&self) {
+        if let Some(copy) = self.copy.as_ref().filter(|copy| !copy.exists())
+            && self.get().origin != LimitOrigin::Restored
+            && let Err(error) = self.get().write_copy(copy)
+        {
+            tracing::warn!("cannot copy the owner's limit, which a lost data folder would set to 0: {error}");
+        }
     }
 
     pub fn get(&self) -> Arc<Setting> {
@@ -93,15 +163,15 @@ impl LimitFile {
     fn set(&self, cents: u64, losses: Vec<BlockId>) -> io::Result<()> {
         let path = self.path.blocking_lock();
         let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
-        let (old, new) = (self.get(), Setting { cents, written_off });
+        let (old, new) = (self.get(), Setting { cents, origin: LimitOrigin::Chosen, written_off });
         if let Some(copy) = self.copy.as_ref().filter(|copy| Setting::read(copy).is_none_or(|it| it.cents > old.cents))
         {
             // Until both files have the new limit, one must have the old.
-            atomic_file::replace(copy, 0o600, old.cents.to_string().as_bytes())?;
+            old.write_copy(copy)?;
         }
         new.write(&path)?;
         if let Some(copy) = &self.copy
-            && let Err(error) = atomic_file::replace(copy, 0o600, cents.to_string().as_bytes())
+            && let Err(error) = new.write_copy(copy)
         {
             // The owner is told that the old limit stands.
             old.write(&path)?;

@@ -135,13 +135,17 @@ impl Phone {
             self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
         }
         // A client may ask about a request again by its name alone, which says nothing of the payee's state.
+        let is_whole = request.checkpoint.is_some() || request.voucher.is_some();
         if let (Some(sale), checkpoint) = (request.sale(), request.checkpoint)
-            && (checkpoint.is_some() || request.voucher.is_some())
+            && is_whole
         {
             self.handle.with(move |device| device.note_payee_checkpoint(sale, checkpoint)).await?;
         }
-        if let (Some(sale), Some(amount)) = (request.sale(), request.amount) {
-            self.handle.with(move |device| device.note_asked(sale, amount)).await??;
+        // Nor does its name alone say that it has no amount.
+        match (request.sale(), request.amount) {
+            (Some(sale), Some(amount)) => self.handle.with(move |device| device.note_asked(sale, amount)).await??,
+            (Some(sale), None) if is_whole => self.handle.with(move |device| device.note_asked_any(sale)).await??,
+            _ => {}
         }
         self.check_payee(payee).await
     }

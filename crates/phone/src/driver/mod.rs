@@ -1,6 +1,7 @@
 //! The device's thread: sleep until something is due, take a batch of events, flush once, then act.
 
 mod callers;
+mod checkpoint_dates;
 mod fair_queue;
 mod inbox;
 mod rest;
@@ -8,8 +9,8 @@ mod tally;
 mod watchers;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,7 @@ use kestrel_sync::session::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 pub use self::callers::Callers;
+pub use self::checkpoint_dates::CheckpointDates;
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
 use self::rest::Rest;
@@ -59,9 +61,20 @@ pub struct Handle {
     watchers: Watchers,
     /// Whether a client has called since the device last looked.
     is_in_use: Arc<AtomicBool>,
+    dates: Arc<Mutex<CheckpointDates>>,
+}
+
+fn locked(dates: &Mutex<CheckpointDates>) -> MutexGuard<'_, CheckpointDates> {
+    dates.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Handle {
+    /// On a full node, rising numbers of checkpoints. Each has the minute by which all up to it counted here, if that is known.
+    pub async fn checkpoint_dates(&self) -> Result<Vec<(u64, Option<u32>)>, Stopped> {
+        let dates = self.dates.clone();
+        self.with(move |device| locked(&dates).all(device.network())).await
+    }
+
     /// Runs `work` on the device's thread. Answers only once whatever it signed or calls final is durable.
     pub async fn with<T: Send + 'static>(
         &self,
@@ -145,6 +158,7 @@ pub fn spawn(
     events: Events<PublicKey>,
     clock: Arc<dyn Clock>,
     callers: Callers,
+    dates: CheckpointDates,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle {
@@ -153,6 +167,7 @@ pub fn spawn(
         stop: Arc::default(),
         watchers: Watchers::default(),
         is_in_use: Arc::default(),
+        dates: Arc::new(Mutex::new(dates)),
     };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
     let inbox = Inbox::start(events);
@@ -161,6 +176,7 @@ pub fn spawn(
         device,
         rest: Rest::new(handle.is_in_use.clone()),
         callers,
+        dates: handle.dates.clone(),
         tally: Tally::default(),
         links,
         inbox,
@@ -183,6 +199,7 @@ struct Driver {
     links: Links,
     rest: Rest,
     callers: Callers,
+    dates: Arc<Mutex<CheckpointDates>>,
     tally: Tally,
     inbox: Inbox,
     queue: FairQueue,
@@ -213,7 +230,10 @@ impl Driver {
             let sleep = wake_at.into_iter().flatten().chain(self.rest.wake_at()).min().map(|at| at.saturating_sub(now));
             let woken = tokio::select! {
                 biased;
-                () = self.stop.notified() => return self.device.close(),
+                () = self.stop.notified() => {
+                    locked(&self.dates).write_latest();
+                    return self.device.close();
+                }
                 Some(finished) = finished.recv() => Woken::Job(finished),
                 Some(call) = self.calls.recv() => Woken::Call(call),
                 Some(event) = self.inbox.next(is_patient) => Woken::Link(event),
@@ -253,6 +273,7 @@ impl Driver {
             // A call that only reads leaves the device with nothing to do.
             let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
             let actions = self.device.flush(self.uptime())?;
+            locked(&self.dates).poll(&self.device, minute_of(&*self.clock));
             self.act(&actions);
             replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
             if has_news {

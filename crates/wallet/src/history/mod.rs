@@ -12,7 +12,7 @@ use kestrel_proof::Flag;
 pub(crate) use observe::{WithheldRepayments, observe};
 
 pub use crate::advice::Advice;
-use crate::{Listing, Payment, View};
+use crate::{Listing, Loss, Payment, View};
 
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,6 +89,8 @@ pub struct Entry {
     pub state: State,
     /// For a payment to the owner, the most of it that she has had reason to count on.
     relied_on: u64,
+    /// Whether only a lost disk knew if she did.
+    is_in_doubt: bool,
     /// The [`History::version`] at which it appeared or last changed.
     pub changed: u64,
     /// The version at which it last went from applied to rejected or back, or 0.
@@ -107,6 +109,8 @@ pub(crate) struct Observation {
     pub turn: u32,
     /// For a payment to the owner, how much of it she has had reason to count on. The history keeps the most.
     pub relied_on: u64,
+    /// Whether only a lost disk knew if she did.
+    pub is_in_doubt: bool,
     /// Whether the wallet is about to claim it.
     pub is_due: bool,
 }
@@ -124,12 +128,44 @@ pub struct Money {
     pub unclaimed: u64,
     /// What she has counted on and flips have taken, less what was recovered or repaid.
     pub lost: u64,
+    /// The same for the payments of which only a lost disk knew whether she had counted on them.
+    pub may_have_lost: u64,
     /// What she has counted on, and that is `waiting` again.
     pub undecided: u64,
-    /// The part of `lost` that is final.
-    pub lost_for_good: u64,
-    /// What a limit is set on: `confirmed`, the proved part of `provisional`, what she counts on that is unclaimed and can flip, `lost` and `undecided`.
+    /// The parts of `lost` and `may_have_lost` that are final.
+    pub lost_for_good: LostCents,
+    /// What a limit is set on: `confirmed`, the proved part of `provisional`, what she counts on that is unclaimed and can flip, the losses and `undecided`.
     pub at_risk: u64,
+}
+
+/// What some payments add to [`Money::lost`] and to [`Money::may_have_lost`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct LostCents {
+    /// To the first.
+    pub known: u64,
+    /// To the second.
+    pub possible: u64,
+}
+
+impl LostCents {
+    pub(crate) fn of(cents: u64, is_in_doubt: bool) -> Self {
+        if is_in_doubt { Self { known: 0, possible: cents } } else { Self { known: cents, possible: 0 } }
+    }
+
+    /// Both together.
+    pub fn total(self) -> u64 {
+        self.known.saturating_add(self.possible)
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self { known: self.known.saturating_add(other.known), possible: self.possible.saturating_add(other.possible) }
+    }
+}
+
+impl std::iter::Sum for LostCents {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), Self::plus)
+    }
 }
 
 /// What one pass over the payments that can change has found.
@@ -202,7 +238,18 @@ impl History {
             self.unsettled.push(number);
             self.order.insert((turn, number));
             let (decided, last_move) = (None, (0, turn));
-            let entry = Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0, decided, last_move };
+            let entry = Entry {
+                turn,
+                direction,
+                cents,
+                state,
+                relied_on: 0,
+                is_in_doubt: false,
+                changed,
+                flipped: 0,
+                decided,
+                last_move,
+            };
             self.entries.insert(number, entry);
         }
     }
@@ -213,7 +260,7 @@ impl History {
     pub(crate) fn review(
         &mut self,
         view: &dyn View,
-        unlisted_losses: u64,
+        unlisted_losses: LostCents,
         batched: u64,
         mut observe: impl FnMut(u32, &Entry) -> Observation,
     ) {
@@ -242,13 +289,14 @@ impl History {
         let (mut money, mut incomes, mut has_setback) = (Money::default(), Vec::new(), false);
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
-            let Observation { state, turn, relied_on, is_due } = observe(*number, entry);
+            let Observation { state, turn, relied_on, is_in_doubt, is_due } = observe(*number, entry);
             if turn != entry.turn {
                 self.order.remove(&(entry.turn, *number));
                 self.order.insert((turn, *number));
                 (entry.last_move, entry.changed, self.last_move) = ((next, entry.turn), next, next);
             }
-            (entry.turn, entry.relied_on) = (turn, relied_on.max(entry.relied_on));
+            entry.turn = turn;
+            entry.rely_on(relied_on, is_in_doubt);
             let is_rejected = state.stage() == Stage::Rejected;
             has_setback |= state.moved < entry.state.moved || is_rejected && state != entry.state;
             entry.update(state, next);
@@ -356,6 +404,13 @@ impl History {
         followed.filter(move |number| self.entries.get(number).is_some_and(is_lost_income))
     }
 
+    /// The final payments that she has counted on, and that are still missing money or have been made good.
+    pub(crate) fn open_losses(&self) -> impl Iterator<Item = (u32, &Entry)> {
+        let followed = self.unsettled.iter().chain(&self.repaid);
+        let entries = followed.filter_map(|number| Some((*number, self.entries.get(number)?)));
+        entries.filter(|(_, entry)| entry.relied_on > entry.state.moved && entry.state.status.is_final)
+    }
+
     /// Every payment, by its number, which never changes.
     pub fn entries(&self) -> &BTreeMap<u32, Entry> {
         &self.entries
@@ -395,34 +450,56 @@ impl Money {
         if is_provisional && (is_due || is_relied_on_unclaimed) {
             self.at_risk = self.at_risk.saturating_add(moved);
         }
-        let missing = if status.verdict == Verdict::Waiting { &mut self.undecided } else { &mut self.lost };
+        let missing = match status.verdict {
+            Verdict::Waiting => &mut self.undecided,
+            _ if entry.is_in_doubt => &mut self.may_have_lost,
+            _ => &mut self.lost,
+        };
         *missing = missing.saturating_add(entry.lost());
-        if status.is_final {
-            self.lost_for_good = self.lost_for_good.saturating_add(entry.lost());
-        }
+        self.lost_for_good = self.lost_for_good.plus(entry.lost_for_good());
     }
 
     /// Adds provisional money that she has, though its payments are not shown to bring it. It is therefore not lost.
     fn count_unlisted(&mut self, cents: u64) {
         self.provisional = self.provisional.saturating_add(cents);
-        self.lost = self.lost.saturating_sub(cents.saturating_sub(self.undecided)).max(self.lost_for_good);
-        self.undecided = self.undecided.saturating_sub(cents);
+        let mut left = cents;
+        let LostCents { known, possible } = self.lost_for_good;
+        for (missing, for_good) in
+            [(&mut self.undecided, 0), (&mut self.lost, known), (&mut self.may_have_lost, possible)]
+        {
+            let found = left.min(missing.saturating_sub(for_good));
+            *missing -= found;
+            left -= found;
+        }
     }
 
-    fn complete(self, balance: u64, unlisted_losses: u64) -> Self {
-        let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(unlisted_losses));
+    fn complete(self, balance: u64, unlisted_losses: LostCents) -> Self {
+        let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(unlisted_losses.known));
+        let may_have_lost = self.may_have_lost.saturating_add(unlisted_losses.possible);
         let provisional = proved.saturating_add(self.confirmed).min(balance);
         let at_risk = self.at_risk.saturating_add(self.undecided);
-        let at_risk = [proved, self.confirmed, lost].into_iter().fold(at_risk, u64::saturating_add);
-        let lost_for_good = self.lost_for_good.saturating_add(unlisted_losses);
-        Self { balance, provisional, lost, lost_for_good, at_risk, ..self }
+        let at_risk = [proved, self.confirmed, lost, may_have_lost].into_iter().fold(at_risk, u64::saturating_add);
+        let lost_for_good = self.lost_for_good.plus(unlisted_losses);
+        Self { balance, provisional, lost, may_have_lost, lost_for_good, at_risk, ..self }
     }
 }
 
 impl Entry {
     /// Its part of [`Money::lost_for_good`].
-    pub(crate) fn lost_for_good(&self) -> u64 {
-        if self.state.status.is_final { self.lost() } else { 0 }
+    pub(crate) fn lost_for_good(&self) -> LostCents {
+        LostCents::of(if self.state.status.is_final { self.lost() } else { 0 }, self.is_in_doubt)
+    }
+
+    /// What she has counted on, and how much of that she has had.
+    pub(crate) fn loss(&self) -> Loss {
+        Loss { cents: self.relied_on, moved: self.relied_on - self.lost() }
+    }
+
+    /// Keeps the most, and of equal sums the one that is not in doubt.
+    fn rely_on(&mut self, cents: u64, is_in_doubt: bool) {
+        if cents > self.relied_on || cents == self.relied_on && !is_in_doubt {
+            (self.relied_on, self.is_in_doubt) = (cents, is_in_doubt);
+        }
     }
 
     fn lost(&self) -> u64 {

@@ -85,11 +85,13 @@ pub(crate) fn observe(
     let payer_flag = owner.payer_flag(view, &payment.payer);
     let (status, is_confirmed) = (BlockStatus { verdict, is_final }, confirmed.is_some());
     let state = State { status, is_confirmed, moved, owing, repaid_withheld, saved, claimed, payer_flag };
-    let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
+    let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_in_doubt: false, is_due: false };
     if entry.direction != Direction::In {
         return observation;
     }
-    let may_be_backdated = || owner.may_be_backdated(view, &view.id_of(number), &payment);
+    // A payment that only may have been served counts once it is final. A cheat can send her any number of provisional
+    // losers, and she could not write those off.
+    let counts_as_served = |send: &BlockId| is_final || owner.was_in_lost_batch(send);
     match claimed_at {
         Some(seq) => {
             // A batch is in order of payer, which would shuffle a day's sales.
@@ -97,10 +99,10 @@ pub(crate) fn observe(
                 observation.turn = seq;
             }
             // Nearly every payment is fully relied on after its first review, and its id is then not worked out again.
-            if entry.relied_on < entry.cents {
+            if entry.relied_on < entry.cents || entry.is_in_doubt {
                 let send = view.id_of(number);
                 let mut relied_on = owner.recovered_when_claimed(&send);
-                if relied_on == Some(entry.cents) && may_be_backdated() {
+                if relied_on == Some(entry.cents) && !counts_as_served(&send) {
                     relied_on = Some(moved);
                 }
                 // That record may have been lost with a disk.
@@ -108,11 +110,19 @@ pub(crate) fn observe(
                     relied_on = view.most_ever_moved(&send);
                 }
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
+                // What a waiting send will move is not known.
+                let may_move = if verdict == Verdict::Waiting { entry.cents } else { moved };
+                observation.is_in_doubt =
+                    verdict != Verdict::Applied && owner.is_claim_in_doubt(&send, entry.cents, may_move);
             }
         }
-        None if is_rejected && owner.may_have_served(view, &view.id_of(number), &payment) && !may_be_backdated() => {
+        None if is_rejected
+            && owner.may_have_served(&view.id_of(number), &payment)
+            && counts_as_served(&view.id_of(number)) =>
+        {
             observation.is_due = moved > 0 && owner.is_due(&view.id_of(number));
             observation.relied_on = owing.owed.saturating_add(owing.repaid).saturating_add(moved);
+            observation.is_in_doubt = !owner.was_in_lost_batch(&view.id_of(number));
         }
         None if is_batched => observation.relied_on = entry.cents,
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {

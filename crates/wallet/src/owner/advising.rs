@@ -1,11 +1,11 @@
 //! What the owner keeps so that her advice never improves for want of knowledge.
 
-use kestrel_lattice::{BlockId, Day};
+use kestrel_lattice::BlockId;
 use kestrel_sync::Clock;
 
 use super::Owner;
 use crate::advice::Reach;
-use crate::{Check, LogEntry, Payment, Trace, View};
+use crate::{Check, LogEntry, Trace, View};
 
 impl Owner {
     /// Tells her which nodes are in reach. Call it before each [`Owner::poll`].
@@ -24,7 +24,8 @@ impl Owner {
 
     /// The entries that her advice rests on, and that her wallet log lacks. They go before any receive.
     pub fn unlogged_for_advice(&self) -> Vec<LogEntry> {
-        self.incomes.unlogged().chain(self.claims.doubts.unlogged()).chain(self.claims.waits.unlogged()).collect()
+        let of_claims = self.claims.doubts.unlogged().chain(self.claims.waits.unlogged());
+        self.incomes.unlogged().chain(of_claims).chain(self.losses.unlogged()).collect()
     }
 
     /// The new payments that she is not told to accept unless they are final, even if she has claimed them.
@@ -40,22 +41,6 @@ impl Owner {
     /// Whether a neighbour claims a way to the ledger now.
     pub(crate) fn has_road(&self) -> bool {
         self.claims.waits.has_road()
-    }
-
-    /// Whether a lost disk may have accepted this rejected payment. No receive need show that she has handed over goods for it.
-    pub(crate) fn may_have_served(&self, view: &dyn View, send: &BlockId, payment: &Payment) -> bool {
-        self.lost_batches.contains(send) || self.predates_lost_disk(view, payment)
-    }
-
-    /// Whether only its date says so, and it is not final. It does not count as lost yet, since a cheat can backdate any
-    /// number of provisional losers, and she could not write those off.
-    pub(crate) fn may_be_backdated(&self, view: &dyn View, send: &BlockId, payment: &Payment) -> bool {
-        !payment.shown().is_final && !self.lost_batches.contains(send) && self.predates_lost_disk(view, payment)
-    }
-
-    fn predates_lost_disk(&self, view: &dyn View, payment: &Payment) -> bool {
-        let earliest = super::day_of(view, payment).map(Day::start).or(payment.minute);
-        earliest.is_some_and(|minute| minute < self.forgotten_before) && payment.repays.is_none()
     }
 
     /// She is claiming this send. Some checks spare a claimed payment, but her own claim is no evidence for it.

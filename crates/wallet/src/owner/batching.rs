@@ -85,12 +85,22 @@ impl Owner {
     /// The order with the minute that its send is to have. `offered` is the day that the payee's request offers.
     ///
     /// After a start the disk may be an old one. The same purchase on the same day would then be the very block that the lost
-    /// disk signed, and two sales would get one payment. So the first send has the exact minute, which every later hash covers.
+    /// disk signed, and two sales would get one payment. So the first send has the exact minute and [a tag](Self::tag_for), which
+    /// every later hash covers.
     pub fn date(&self, view: &dyn View, order: &Order, offered: Option<Day>) -> Order {
         let today = Day::of(order.minute);
-        let follows_own_send = self.batching.after_own_send.is_some() && self.batching.after_own_send == view.head();
-        let is_by_day = offered == Some(today) && follows_own_send;
+        let is_by_day = offered == Some(today) && self.follows_own_send(view);
         Order { minute: if is_by_day { today.minute_in_send() } else { Day::exact_minute(order.minute) }, ..*order }
+    }
+
+    /// The tag for an order's send, if another disk may have signed after the same block. It comes from the order's key, so two
+    /// orders make two blocks, and a retry in the same minute still makes the same one.
+    pub(super) fn tag_for(&self, view: &dyn View, order: &Order) -> Option<u16> {
+        if self.follows_own_send(view) { None } else { Some(order.tag()) }
+    }
+
+    fn follows_own_send(&self, view: &dyn View) -> bool {
+        self.batching.after_own_send.is_some() && self.batching.after_own_send == view.head()
     }
 
     /// She has signed this block just now, and its entry is about to be recorded.

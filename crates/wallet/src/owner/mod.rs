@@ -6,6 +6,7 @@ mod batching;
 mod chain;
 mod declaring;
 mod incomes;
+mod losses;
 mod named;
 mod neighbours;
 mod own_claims;
@@ -16,7 +17,7 @@ mod sales;
 mod signing;
 mod tally;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
@@ -27,6 +28,7 @@ pub use self::batching::MOST_IN_BATCH;
 pub(crate) use self::batching::day_of;
 use self::incomes::Incomes;
 pub use self::incomes::{Arrived, Served};
+use self::losses::Losses;
 pub use self::own_claims::OwnClaims;
 use self::repaying::OwnDebts;
 use self::retries::Retries;
@@ -39,7 +41,7 @@ use crate::order_tag::ShortHash;
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Check, Listing, LogEntry, Loss, Repayment, View};
+use crate::{ChainState, Check, Listing, LogEntry, Repayment, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -75,16 +77,11 @@ pub struct Owner {
     authorship: Authorship,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
-    /// The payments that she has claimed and lost for good, which her store may not list as claimed.
-    losses: BTreeMap<BlockId, Loss>,
+    losses: Losses,
     /// Her head at the last [`Owner::review_head`], once her store has caught up.
     reviewed_head: Option<BlockId>,
     /// The last head that the ledger has named in answer to a head query of this run.
     ledger_head: Option<BlockId>,
-    /// See [`LogEntry::SalesForgotten`].
-    forgotten_before: u32,
-    /// See [`LogEntry::BatchLost`].
-    lost_batches: BTreeSet<BlockId>,
     history: History,
 }
 
@@ -125,11 +122,9 @@ impl Owner {
             accepted: None,
             authorship: Authorship::default(),
             unlogged_head: None,
-            losses: BTreeMap::new(),
+            losses: Losses::default(),
             reviewed_head: None,
             ledger_head: None,
-            forgotten_before: 0,
-            lost_batches: BTreeSet::new(),
             history: History::default(),
         };
         for entry in entries {
@@ -205,7 +200,8 @@ impl Owner {
                 self.witnesses.note_saved();
                 return self.orders.save(&id, &except);
             }
-            LogEntry::Asked(sale, amount) => _ = self.sales.asked.insert(sale, amount),
+            LogEntry::Asked(sale, amount) => _ = self.sales.asked.insert(sale, Some(amount)),
+            LogEntry::AskedAny(sale) => _ = self.sales.asked.entry(sale).or_default(),
             LogEntry::ForSale(sale, send, amount) => self.sales.announced = Some((sale, send, amount)),
             LogEntry::Tagging => self.retries.tagged_from = Some(self.first_tagged()),
             LogEntry::Neighbours(_) => {}
@@ -222,15 +218,16 @@ impl Owner {
             }
             LogEntry::Nearby(nearby) => self.claims.waits.record(nearby),
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
-            LogEntry::SalesForgotten(minute) => self.forgotten_before = minute.max(self.forgotten_before),
-            LogEntry::BatchLost(send) => _ = self.lost_batches.insert(send),
             LogEntry::Arrived(send, arrived) => self.incomes.record_arrival(send, arrived),
             LogEntry::Served(send, served) => self.incomes.record_served(send, served),
+            LogEntry::SalesForgotten(_) => self.losses.has_forgotten_sales = true,
+            LogEntry::BatchLost(send) => _ = self.losses.lost_batches.insert(send),
             LogEntry::Batched(send) => {
                 self.batching.accepted.insert(send);
                 self.own_claims.note(&send);
             }
-            LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
+            LogEntry::Lost(send, loss) => self.losses.record(send, loss),
+            LogEntry::LostUnclaimed(send, loss) => self.losses.record_unclaimed(send, loss),
         }
         Vec::new()
     }
@@ -328,36 +325,7 @@ impl Owner {
             observe(self, view, number, entry, &withheld, is_durable)
         });
         self.history = history;
-    }
-
-    /// Tells her of the payments that she has claimed and lost for good.
-    pub fn note_losses(&mut self, losses: BTreeMap<BlockId, Loss>) {
-        self.losses.extend(losses);
-    }
-
-    /// Whether she has been told of this one, or her wallet log has it.
-    pub fn knows_of_loss(&self, send: &BlockId) -> bool {
-        self.losses.contains_key(send)
-    }
-
-    /// The cents of those that her history does not count.
-    fn unlisted_losses(&self, view: &dyn View) -> u64 {
-        self.noted_losses().map(|send| self.unlisted_loss(view, send)).fold(0, u64::saturating_add)
-    }
-
-    /// As given to [`Owner::note_losses`], or in her wallet log.
-    pub(crate) fn noted_losses(&self) -> impl Iterator<Item = &BlockId> {
-        self.losses.keys()
-    }
-
-    /// The cents that she has lost in one of those, unless her history counts them.
-    pub(crate) fn unlisted_loss(&self, view: &dyn View, send: &BlockId) -> u64 {
-        let Some(loss) = self.losses.get(send) else { return 0 };
-        if view.payment(send).is_some_and(|listed| listed.claimed_at.is_some()) {
-            return 0;
-        }
-        let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.cents);
-        relied_on.saturating_sub(loss.moved)
+        self.note_unclaimed_losses(view);
     }
 
     /// Whether she is about to claim this send.

@@ -187,7 +187,7 @@ impl KnownOrders<'_> {
     fn has_room_for_one(&self, one: &BlockId, other: &BlockId) -> bool {
         let Some(request) = self.owner.request_of(other).or(self.owner.request_of(one)) else { return false };
         let asked = self.owner.sales.asked.get(&Sale { payee: self.debt.to, request });
-        asked.is_some_and(|asked| asked.cents() / 2 < self.debt.face.cents())
+        asked.copied().flatten().is_some_and(|asked| asked.cents() / 2 < self.debt.face.cents())
     }
 
     fn order_of(&mut self, send: &BlockId) -> OrderIdentity {

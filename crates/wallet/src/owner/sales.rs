@@ -13,8 +13,8 @@ use crate::note::{RequestName, Sale};
 
 #[derive(Default)]
 pub(super) struct Sales {
-    /// As in the last [`crate::LogEntry::Asked`] of each.
-    pub asked: BTreeMap<Sale, Amount>,
+    /// As in the last [`crate::LogEntry::Asked`] of each, or none after a [`crate::LogEntry::AskedAny`] alone.
+    pub asked: BTreeMap<Sale, Option<Amount>>,
     /// The last [`crate::LogEntry::ForSale`], until the next block's entry.
     pub announced: Option<(Sale, BlockId, Amount)>,
     sends: BTreeMap<BlockId, (Sale, Amount)>,
@@ -33,18 +33,20 @@ impl Sales {
 /// How far the owner has paid one sale.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SalePaid {
-    /// None if the request leaves the amount to the payer, or this wallet has not read it. One payment then settles it.
+    /// None if the request leaves the amount to the payer, or this wallet has not read it. It then allows one payment.
     pub asked: Option<Amount>,
+    /// Whether this disk has read the request.
+    pub is_read: bool,
     /// The owner's sends towards it.
     pub sends: BTreeMap<BlockId, Amount>,
 }
 
 impl SalePaid {
-    /// The cents that may still be paid. None if any amount may.
+    /// The cents that may still be paid. None if any amount may, or if this disk has not read the request.
     pub fn left(&self) -> Option<u64> {
         match self.asked {
             Some(asked) => Some(self.sends.values().map(|sent| sent.cents()).fold(asked.cents(), u64::saturating_sub)),
-            None if self.sends.is_empty() => None,
+            None if self.sends.is_empty() || !self.is_read => None,
             None => Some(0),
         }
     }
@@ -52,6 +54,7 @@ impl SalePaid {
     /// Refuses a further payment of more than is left.
     pub fn allow(&self, amount: Amount) -> Result<(), Refusal> {
         match (self.left(), self.sends.keys().next_back().copied()) {
+            (_, Some(earlier)) if !self.is_read => Err(Refusal::RequestUnread(earlier)),
             (Some(0), Some(earlier)) => Err(Refusal::RequestPaid(earlier)),
             (Some(left), earlier) if amount.cents() > left => Err(Refusal::OverRequest { left, earlier }),
             _ => Ok(()),
@@ -64,7 +67,8 @@ impl Owner {
     pub fn sale_paid(&self, sale: &Sale) -> SalePaid {
         let sends = self.sales.sends.iter().filter(|(_, (paid, _))| paid == sale);
         let sends = sends.map(|(send, (_, amount))| (*send, *amount)).collect();
-        SalePaid { asked: self.sales.asked.get(sale).copied(), sends }
+        let asked = self.sales.asked.get(sale).copied();
+        SalePaid { asked: asked.flatten(), is_read: asked.is_some(), sends }
     }
 
     /// The request that one of the owner's sends has paid, if the wallet log says so.

@@ -128,14 +128,14 @@ impl Owner {
         if order.amount.cents() > available {
             return Err(Refusal::HeldBack { available });
         }
-        Ok(Block::after(&head, Body::send(order.to, order.amount, order.minute)))
+        Ok(Block::after(&head, Body::send(order.to, order.amount, order.minute).with_tag(self.tag_for(view, order))))
     }
 
     pub(super) fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
         let payment = view.payment(&source)?;
         let recovered = if payment.shown().verdict == Verdict::Applied {
             None
-        } else if self.may_have_served(view, &source, &payment) {
+        } else if self.may_have_served(&source, &payment) {
             Some(payment.amount.cents())
         } else {
             Some(payment.shown().moved)

@@ -3,7 +3,7 @@ use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor, Verdict};
 use kestrel_proof::Flag;
 use kestrel_wallet::advice::Facts;
-use kestrel_wallet::history::{Advice, Entry, History, Money, Stage};
+use kestrel_wallet::history::{Advice, Entry, History, LostCents, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 
@@ -105,7 +105,7 @@ fn a_fork_is_a_warning_and_losing_it_is_a_flip_that_counts_against_her_limit() {
         look(&town, &mut stall, true);
         assert_eq!(
             stall.owner.history().money(),
-            Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() }
+            Money { lost: 60, lost_for_good: LostCents { known: 60, possible: 0 }, at_risk: 60, ..Money::default() }
         );
     }
     assert_eq!(money(&town, 2, &stall), stall.owner.history().money());

@@ -62,6 +62,27 @@ export function when(seconds, isDayOnly = false) {
   return time.toLocaleString(locale, { ...(!isToday && { day: "numeric", month: "short" }), hour: "numeric", minute: "2-digit" });
 }
 
+/**
+ * When a payment arrived here, or else its payer's date. Empty for a payment with neither.
+ * @param {{time: ?number, day_only: boolean, arrived: ?number}} payment
+ * @returns {string}
+ */
+export function dateOf({ time, day_only: isDayOnly, arrived }) {
+  if (typeof arrived === "number") return when(arrived);
+  return time === null ? "" : when(time, isDayOnly);
+}
+
+/**
+ * What its payer's clock said, with the year, if that is far from its arrival. Otherwise empty.
+ * @param {{time: ?number, day_only: boolean, arrived: ?number}} payment
+ * @returns {string}
+ */
+export function payersDateOf({ time, day_only: isDayOnly, arrived }) {
+  if (typeof arrived !== "number" || time === null || Math.abs(arrived - time) <= (isDayOnly ? 25 : 1) * 3600) return "";
+  const format = isDayOnly ? { timeZone: "UTC" } : { timeStyle: /** @type {const} */ ("short") };
+  return t("payers-date", { time: new Date(time * 1000).toLocaleString(locale, { dateStyle: "medium", ...format }) });
+}
+
 /** Seconds since 1970, as a date with its year. */
 export const day = (seconds) => new Date(seconds * 1000).toLocaleDateString(locale, { dateStyle: "medium" });
 

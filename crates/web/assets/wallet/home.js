@@ -3,7 +3,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { change, languageButtons, money, t, when } from "../common/text.js";
+import { change, dateOf, languageButtons, money, t } from "../common/text.js";
 import { debtNotices } from "./debts.js";
 import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
@@ -50,7 +50,7 @@ export function home(_, { watch, left }) {
   ];
 }
 
-function balanceOf({ money: has, last_known_balance: last, limit }) {
+function balanceOf({ money: has, last_known_balance: last, limit, limit_origin: origin }) {
   if (!has && last !== null) return [h("h1", {}, t("balance-last-known")), h("p.total.soft", {}, money(last))];
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
@@ -60,7 +60,7 @@ function balanceOf({ money: has, last_known_balance: last, limit }) {
     has.shown > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(has.shown - has.balance) })),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
     has.at_risk > 0 && gauge(has, limit),
-    limit === 0 && [note("plain", "warning", t("limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
+    limit === 0 && [note("plain", "warning", t(origin === "restored" ? "limit-restored" : "limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
   ];
 }
 
@@ -124,7 +124,7 @@ function history(watch, left) {
 }
 
 function row(payment) {
-  const [{ id, direction, amount, time, stage: name }, moved] = [payment, movedBy(payment)];
+  const [{ id, direction, amount, stage: name }, moved] = [payment, movedBy(payment)];
   const isOriginFlagged = !["clean", "untraced", null].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
   const doubt = direction === "in" && payment.can_flip && flag;
@@ -135,7 +135,7 @@ function row(payment) {
       faceOf(payment.with),
       h("div.grow", {},
         h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("span.sums", {}, sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered"))),
-        h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time, payment.day_only))),
+        h("div.row.line", {}, stage(name), Boolean(dateOf(payment)) && h("time.soft", {}, dateOf(payment))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),

@@ -65,7 +65,7 @@ export async function outcome(order) {
     return { id: (await submit("orders/find", order)).id };
   } catch (error) {
     if (error.code === "maybe-paid") return { earlier: error.earlier };
-    if (error.status === 404 || ["request-paid", "over-request"].includes(error.code)) return { isUnpaid: true };
+    if (error.status === 404 || ["request-paid", "over-request", "request-unread"].includes(error.code)) return { isUnpaid: true };
     throw error;
   }
 }

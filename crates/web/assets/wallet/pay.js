@@ -177,6 +177,8 @@ export function confirm({ key }, { watch, left }) {
       if (!left.aborted) location.replace(toOutcome(order, id, before.id));
     } catch (error) {
       if (["request-paid", "over-request"].includes(error.code)) return leaveOutdated(error.number, error.earlier);
+      // Its `earlier` is a part that is paid, and no doubt about this order.
+      if (error.code === "request-unread") error.earlier = undefined;
       button.hidden = advice.hidden = Boolean(error.earlier);
       const isSureUnpaid = order.tries === 0 || error.status === 422;
       if (error.earlier) show(complaint, maybePaid(order, error, () => pay(error.earlier)));

@@ -3,7 +3,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { ago, explain, money, t, when } from "../common/text.js";
+import { ago, dateOf, explain, money, payersDateOf, t, when } from "../common/text.js";
 import { debtNotices, nextStep } from "./debts.js";
 import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
@@ -266,7 +266,8 @@ export function banner(tone, picture, words, payment) {
     h("h2", {}, icon(picture), words),
     payment && [
       h("p.total", {}, money(payment.amount)),
-      payment.time !== null && h("time", {}, when(payment.time, payment.day_only)),
+      Boolean(dateOf(payment)) && h("time", {}, dateOf(payment)),
+      Boolean(payersDateOf(payment)) && h("p.payers-date", {}, payersDateOf(payment)),
       h("div.row.party", {}, person(payment.with), markOf(payment)),
     ],
   );

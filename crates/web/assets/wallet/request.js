@@ -36,12 +36,13 @@ export function limit() {
     heading(t("limit")),
     note("plain", "provisional", t("limit-means")),
     state.wallet.money?.lost > 0 && note("care", "warning", t("limit-lost", { lost: money(state.wallet.money.lost) })),
+    state.wallet.money?.may_have_lost > 0 && note("care", "warning", t("limit-may-have-lost", { lost: money(state.wallet.money.may_have_lost) })),
     amountForm({ label: t("limit-asks"), action: t("save"), cents: state.wallet.limit, least: 0, done }),
   ];
 }
 
 /** How much provisional money she holds and has lost, against her limit. A tap changes the limit. */
-export function gauge({ at_risk: held, lost }, most) {
+export function gauge({ at_risk: held, lost, may_have_lost: mayHaveLost }, most) {
   const isOver = held > most;
   const filled = isOver ? 100 : (100 * held) / (most || 1);
   return h(`a.gauge.${isOver ? "care" : "good"}`, { href: to("limit") },
@@ -49,6 +50,7 @@ export function gauge({ at_risk: held, lost }, most) {
     h("span.grow", {},
       t(isOver ? "check-over-limit" : "check-within-limit", { held: money(held), limit: money(most) }),
       lost > 0 && h("div.soft", {}, t("check-lost", { lost: money(lost) })),
+      mayHaveLost > 0 && h("div.soft", {}, t("check-may-have-lost", { lost: money(mayHaveLost) })),
       h("progress", { max: 100, value: filled, "aria-hidden": "true" }),
     ),
   );

@@ -152,7 +152,10 @@ limit = Your limit
 limit-is = Your limit: { $limit }
 limit-means = Provisional money can be lost if a payer cheats. Above your limit, Kestrel warns you.
 limit-lost = You lost { $lost } to rejected payments, and that counts against your limit. Saving clears the part that is final.
-limit-zero = Every payment to you is risky until it is final, because your limit is zero. A restored wallet starts that way.
+limit-zero = Every payment to you is risky until it is final, because your limit is zero.
+problem-request-unread = You have paid a part of this request, and this phone does not know how much is left. Scan the code again.
+limit-restored = This phone does not know the limit that you had before, so your limit is zero. Every payment to you is risky until it is final. Tap below to set your limit again.
+limit-may-have-lost = Rejected payments of { $lost } may be for sales that this phone has forgotten. They count against your limit. Saving clears the part that is final.
 limit-asks = Most provisional money to hold
 
 ## Whether to hand over the goods
@@ -194,6 +197,8 @@ check-covered = Backed by final money: { $covered }
 check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
 check-lacks-a-sale = This may be over your limit: your phone has lost the amount of an earlier sale. If that sale does not come back, tap “I cannot wait” when you see it, and then save your limit again.
+check-may-have-lost = That includes { $lost } that you may have lost before this wallet was restored
+payers-date = The payer’s phone dated it { $time }
 check-lost = That includes { $lost } that you lost
 check-other-amount = You asked for { $asked }
 check-maybe-old = You may have handed over goods for this already. Look for its mark on the customer’s phone.

@@ -152,7 +152,10 @@ limit = Votre limite
 limit-is = Votre limite : { $limit }
 limit-means = L’argent provisoire peut être perdu si un payeur triche. Au-delà de votre limite, Kestrel vous avertit.
 limit-lost = Vous avez perdu { $lost } en paiements rejetés, et cela compte dans votre limite. Enregistrer efface la part qui est définitive.
-limit-zero = Tout paiement reçu est risqué tant qu’il n’est pas définitif, car votre limite est de zéro. Un portefeuille récupéré commence ainsi.
+limit-zero = Tout paiement reçu est risqué tant qu’il n’est pas définitif, car votre limite est de zéro.
+problem-request-unread = Vous avez payé une partie de cette demande, et ce téléphone ne sait pas combien il reste. Scannez le code à nouveau.
+limit-restored = Ce téléphone ne connaît pas la limite que vous aviez, votre limite est donc de zéro. Tout paiement reçu est risqué tant qu’il n’est pas définitif. Touchez ci-dessous pour la fixer à nouveau.
+limit-may-have-lost = Des paiements rejetés de { $lost } correspondent peut-être à des ventes que ce téléphone a oubliées. Ils comptent dans votre limite. Enregistrer efface la part qui est définitive.
 limit-asks = Argent provisoire à détenir au plus
 
 ## Whether to hand over the goods
@@ -194,6 +197,8 @@ check-covered = Couvert par de l’argent définitif : { $covered }
 check-within-limit = Dans votre limite : { $held } sur { $limit }
 check-over-limit = Au-delà de votre limite : { $held } sur { $limit }
 check-lacks-a-sale = Votre limite est peut-être dépassée : votre téléphone a perdu le montant d’une vente précédente. Si elle ne revient pas, touchez « Je ne peux pas attendre » quand ce bouton apparaît, puis enregistrez de nouveau votre limite.
+check-may-have-lost = Dont { $lost } peut-être perdus avant la récupération de ce portefeuille
+payers-date = Le téléphone du payeur l’a daté du { $time }
 check-lost = Dont { $lost } que vous avez perdus
 check-other-amount = Vous avez demandé { $asked }
 check-maybe-old = Vous avez peut-être déjà remis la marchandise pour ceci. Cherchez sa marque sur le téléphone du client.
