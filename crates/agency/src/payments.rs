@@ -1,6 +1,7 @@
 //! An export's table for people: every final mint and send, with its date, its payee and its programme.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use kestrel_lattice::debts::is_forfeit_payout;
 use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
@@ -27,6 +28,10 @@ pub struct Labels {
     /// is the agency's word.
     #[serde(default)]
     pub encrypted: BTreeMap<String, String>,
+    /// Rising numbers of checkpoints, each with the time by which the exporting node had counted all up to it, in seconds since
+    /// 1970 and to the minute. That is null if the node does not know. An earlier version's export has no such list or column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_by: Option<Vec<(u64, Option<u64>)>>,
 }
 
 /// Writes that table, a checkpoint at a time.
@@ -34,6 +39,7 @@ pub struct PaymentTable {
     agency: Address,
     currency: String,
     names: BTreeMap<Series, String>,
+    settled_by: Option<BTreeMap<u64, Option<u64>>>,
 }
 
 impl Labels {
@@ -43,7 +49,14 @@ impl Labels {
         let programmes: Vec<String> = names(Kind::Programme);
         let on_chain = |name| hex::encode(key.encrypt(Name::new(Kind::Programme, name).series()).0);
         let encrypted = programmes.iter().map(|name| (on_chain(name), name.clone())).collect();
-        Self { currency, programmes, mints: names(Kind::Mint), encrypted }
+        Self { currency, programmes, mints: names(Kind::Mint), encrypted, settled_by: None }
+    }
+
+    /// Drops the dates that say nothing of these checkpoints.
+    pub(crate) fn keep_dates_of(&mut self, checkpoints: &RangeInclusive<u64>) {
+        let Some(dates) = &mut self.settled_by else { return };
+        dates.retain(|(number, _)| number >= checkpoints.start());
+        dates.truncate(dates.partition_point(|(number, _)| number < checkpoints.end()) + 1);
     }
 }
 
@@ -60,12 +73,13 @@ impl PaymentTable {
                 names.insert(Series(bytes), name.clone());
             }
         }
-        Self { agency: network.agency_address(), currency: labels.currency.clone(), names }
+        let settled_by = labels.settled_by.clone().map(BTreeMap::from_iter);
+        Self { agency: network.agency_address(), currency: labels.currency.clone(), names, settled_by }
     }
 
     /// The file's first lines.
-    pub fn header() -> Vec<u8> {
-        let columns = [
+    pub fn header(&self) -> Vec<u8> {
+        let mut columns = vec![
             ("checkpoint", "#meta+checkpoint"),
             ("date", "#date"),
             ("kind", "#activity+type"),
@@ -77,6 +91,9 @@ impl PaymentTable {
             ("currency", "#currency+code"),
             ("payment", "#meta+payment"),
         ];
+        if self.settled_by.is_some() {
+            columns.push(("settled_by", "#date+settled"));
+        }
         Spreadsheet::new(&columns).finish()
     }
 
@@ -96,20 +113,31 @@ impl PaymentTable {
                 Some(Purpose::Name(name)) => Some(PaymentName::from(name).series),
                 _ => None,
             };
-            sheet.row([
-                posting.checkpoint.to_string().as_str(),
-                &date,
-                self.kind(block, payee, series),
-                series.and_then(|series| self.names.get(&series)).map_or("", String::as_str),
-                &block.account.to_string(),
-                &payee.to_string(),
-                &spreadsheet::amount(amount.cents()),
-                &spreadsheet::amount(posting.change.unsigned_abs()),
-                &self.currency,
-                &posting.id.to_string(),
-            ]);
+            let settled_by = self.settled_by(posting.checkpoint);
+            sheet.row(
+                [
+                    posting.checkpoint.to_string().as_str(),
+                    &date,
+                    self.kind(block, payee, series),
+                    series.and_then(|series| self.names.get(&series)).map_or("", String::as_str),
+                    &block.account.to_string(),
+                    &payee.to_string(),
+                    &spreadsheet::amount(amount.cents()),
+                    &spreadsheet::amount(posting.change.unsigned_abs()),
+                    &self.currency,
+                    &posting.id.to_string(),
+                ]
+                .into_iter()
+                .chain(settled_by.as_deref()),
+            );
         }
         sheet.finish()
+    }
+
+    /// The cell of that column, if there is one.
+    fn settled_by(&self, checkpoint: u64) -> Option<String> {
+        let time = self.settled_by.as_ref()?.range(checkpoint..).next().and_then(|(_, time)| *time);
+        Some(time.map(spreadsheet::date).unwrap_or_default())
     }
 
     fn kind(&self, block: &Block, payee: Address, series: Option<Series>) -> &'static str {

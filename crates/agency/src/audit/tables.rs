@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Lines, Read, Write};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use kestrel_lattice::{Address, Block, BlockId, Network, Posting};
@@ -29,6 +30,9 @@ pub struct TableWriter {
     postings: BufWriter<File>,
     payments: BufWriter<File>,
     table: PaymentTable,
+    /// Their file is written last, with the dates of only the checkpoints that were added.
+    labels: (Labels, File),
+    checkpoints: Option<RangeInclusive<u64>>,
 }
 
 /// Requires both tables to be what the blocks give.
@@ -48,19 +52,20 @@ pub struct PostingCheck<R> {
 impl TableWriter {
     /// Starts them in a folder, with the file of their labels.
     pub fn create(dir: &Path, network: &Network, labels: &Labels) -> Result<Self, Failure> {
-        let mut file = files::create(dir, LABELS)?;
-        file.write_all(&serde_json::to_vec_pretty(labels).map_err(io::Error::from)?)?;
-        file.sync_all()?;
+        let (table, labels) = (PaymentTable::new(network, labels), (labels.clone(), files::create(dir, LABELS)?));
         let (mut postings, mut payments) = (files::create(dir, POSTINGS)?, files::create(dir, PAYMENTS)?);
         writeln!(postings, "{}", Posting::HEADER)?;
-        payments.write_all(&PaymentTable::header())?;
+        payments.write_all(&table.header())?;
         let [postings, payments] = [postings, payments].map(|file| BufWriter::with_capacity(1 << 16, file));
-        Ok(Self { postings, payments, table: PaymentTable::new(network, labels) })
+        Ok(Self { postings, payments, table, labels, checkpoints: None })
     }
 }
 
 impl Tables for TableWriter {
     fn add(&mut self, blocks: &[(Block, Posting)]) -> Result<(), Failure> {
+        if let Some((_, Posting { checkpoint, .. })) = blocks.first() {
+            self.checkpoints = Some(self.checkpoints.as_ref().map_or(*checkpoint, |it| *it.start())..=*checkpoint);
+        }
         for row in posting_rows(blocks) {
             writeln!(self.postings, "{row}")?;
         }
@@ -72,7 +77,10 @@ impl Tables for TableWriter {
             file.flush()?;
             file.get_ref().sync_all()?;
         }
-        Ok(())
+        let (labels, file) = &mut self.labels;
+        labels.keep_dates_of(self.checkpoints.as_ref().unwrap_or(&(0..=0)));
+        file.write_all(&serde_json::to_vec_pretty(labels).map_err(io::Error::from)?)?;
+        Ok(file.sync_all()?)
     }
 }
 
@@ -83,10 +91,10 @@ impl TableCheck {
         if is_earlier && !dir.join(PAYMENTS).exists() && !dir.join(LABELS).exists() {
             return Ok(Self { postings, payments: None });
         }
-        let labels = read_labels(dir)?;
+        let table = PaymentTable::new(network, &read_labels(dir)?);
         let mut payments = files::open(dir, PAYMENTS)?;
-        expect(&mut payments, &PaymentTable::header())?;
-        Ok(Self { postings, payments: Some((PaymentTable::new(network, &labels), payments)) })
+        expect(&mut payments, &table.header())?;
+        Ok(Self { postings, payments: Some((table, payments)) })
     }
 }
 

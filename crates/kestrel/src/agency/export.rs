@@ -13,7 +13,7 @@ use kestrel_lattice::{Hash, Network};
 use reqwest::Method;
 use reqwest::blocking::Response;
 
-use crate::client::{print, words::money};
+use crate::client::{api::Api, print, words::money};
 use crate::folder;
 use crate::spinner::measured;
 
@@ -56,11 +56,11 @@ pub struct Audit {
 pub fn export(Export { dir, after, through, network, node }: &Export) -> Result<()> {
     folder::require_empty(dir)?;
     let (api, network) = (node.api()?, kestrel_node::files::read_network(network)?);
-    let labels: Labels = serde_json::from_value(api.get("export/labels")?)?;
     if after.is_some() || through.is_some() {
-        return super::ranges::export(&api, dir, after.as_deref(), through.unwrap_or_default(), &network, &labels);
+        return super::ranges::export(&api, dir, after.as_deref(), through.unwrap_or_default(), &network);
     }
     save_evidence(super::patiently(|| api.open(api.request(Method::GET, "export/evidence.bin")))?, dir)?;
+    let labels = labels(&api)?;
 
     let audit = examine(dir, &network)?;
     fs::write(dir.join(LOSSES), losses_csv(&audit.losses.rejected))?;
@@ -74,6 +74,11 @@ pub fn export(Export { dir, after, through, network, node }: &Export) -> Result<
         dir.display()
     );
     print_debts(&audit)
+}
+
+/// Call it after [`save_evidence`], so that every checkpoint of that has its date.
+pub(super) fn labels(api: &Api) -> Result<Labels> {
+    Ok(serde_json::from_value(api.get("export/labels")?)?)
 }
 
 pub(super) fn save_evidence(mut answer: Response, dir: &Path) -> Result<()> {

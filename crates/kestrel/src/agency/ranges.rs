@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_agency::Labels;
 use kestrel_agency::range::{self, RangeSummary};
 use kestrel_lattice::{Hash, Network};
 use reqwest::Method;
@@ -29,21 +28,15 @@ impl FromStr for End {
     }
 }
 
-pub fn export(
-    api: &Api,
-    dir: &Path,
-    after: Option<&Path>,
-    End(last): End,
-    network: &Network,
-    labels: &Labels,
-) -> Result<()> {
+pub fn export(api: &Api, dir: &Path, after: Option<&Path>, End(last): End, network: &Network) -> Result<()> {
     let advice = "--after needs the folder of a range; export the first with `--through latest`";
     let request = range::request(after, last).context(advice)?.encode();
     save_evidence(
         super::patiently(|| api.open(api.request(Method::POST, "export/range").body(request.clone())))?,
         dir,
     )?;
-    let summary = measured("writing the tables", |progress| range::export(dir, after, network, labels, progress));
+    let labels = super::export::labels(api)?;
+    let summary = measured("writing the tables", |progress| range::export(dir, after, network, &labels, progress));
     let RangeSummary { first, last: (last, _), postings, .. } = summary.map_err(failed)?;
     print(&format!("Wrote checkpoints {first} to {last}, with {postings} postings, in {}.", dir.display()))
 }

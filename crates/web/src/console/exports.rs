@@ -106,16 +106,23 @@ pub(super) async fn range(State(console): State<Arc<Console>>, body: Bytes) -> R
     Ok((super::books::BYTES, Body::from_stream(parts)))
 }
 
-/// The currency, and the names of programmes and mints, for an export's table of payments
+/// The currency, the names of programmes and mints, and the dates of checkpoints, for an export's table of payments
 #[utoipa::path(get, path = "/v1/export/labels", responses(
-    (status = 200, description = "Only the agency's node has any", body = Labels),
+    (status = 200, description = "Only the agency's node has a currency and names", body = Labels),
 ))]
 pub(super) async fn labels(State(console): State<Arc<Console>>) -> Result<Json<Labels>, Problem> {
     Ok(Json(console.labels().await?))
 }
 
 impl Console {
+    /// Call it once the evidence is copied, so that all of that has its dates.
     pub(super) async fn labels(&self) -> Result<Labels, Problem> {
+        let dates = self.handle.checkpoint_dates().await?.into_iter();
+        let settled_by = dates.map(|(number, minute)| (number, minute.map(|minute| u64::from(minute) * 60))).collect();
+        Ok(Labels { settled_by: Some(settled_by), ..self.labels_from_books().await? })
+    }
+
+    async fn labels_from_books(&self) -> Result<Labels, Problem> {
         // The chain can be exported without the books.
         if self.role != Role::Agency || self.office.is_damaged().await? {
             return Ok(Labels::default());

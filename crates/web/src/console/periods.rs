@@ -223,7 +223,7 @@ fn hash_of_payments(dir: &FilePath) -> io::Result<String> {
 }
 
 async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
-    let (labels, (periods, _)) = (console.labels().await?, standing_and_voided(console).await?);
+    let (periods, _) = standing_and_voided(console).await?;
     let previous = periods.last().map(|period| console.shelf.dir(period.last));
     let (draft, after) = (console.shelf.folder.join(DRAFT), previous.clone());
     let (request, mut file) = on_disk(console, {
@@ -246,7 +246,7 @@ async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
         let (written, last) = evidence.progress();
         console.shelf.report("copying", written - after, last - after);
     }
-    let network = console.office.network.clone();
+    let (network, labels) = (console.office.network.clone(), console.labels().await?);
     on_disk(console, move |shelf| {
         file.sync_all()?;
         let progress = |done, total| shelf.report("writing", done, total);
