@@ -1,6 +1,6 @@
 # After an old disk, a request that is paid in part is called paid
 
-**Found by** an independent test of the core. It is open.
+**Found by** an independent test of the core. It was [fixed later](what-a-lost-disk-took.md#a-request-that-only-a-lost-disk-had-read).
 
 **Seen.** A client read a request for 10.00, and the wallet's disk went back. It then paid 3.00, and the other 7.00 got 422 `request-paid`. No money is lost, and reading the request again lets it pay the rest.
 

@@ -1,6 +1,6 @@
 # Two purchases at one price in one minute can be one block
 
-**Found by** an independent test of the core. It is open.
+**Found by** an independent test of the core. It was [fixed later](what-a-lost-disk-took.md#the-orders-tag).
 
 **Seen.** One key was on two phones that were apart, or its disk went back. Both paid one stall the same amount, after one head and in one calendar minute.
 Both orders were `saved` with the same id, and the stall was paid once. There was no fork, and so no debt.
