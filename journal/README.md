@@ -15,6 +15,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [secret-names](secret-names.md) | A programme's name is encrypted in its grants, and old grants still count. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
+| | [no-more-than-was-heard](no-more-than-was-heard.md) | A returning road restarts a check, naps do not count, and a balance says how old it is. |
 | | [durable-doubts](durable-doubts.md) | No restart, lost link or claim improves the advice. |
 | | [limits-of-advice](limits-of-advice.md) | Which limits of the advice have a cure, and what it would cost. |
 | B17 | [stalled-download](stalled-download.md) | A stalled backlog makes later payments Risky while it is on offer. |

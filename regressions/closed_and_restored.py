@@ -41,6 +41,9 @@ def closed_wallet_does_not_show_a_rejected_send_as_applied(binary: Path, trigger
         truth = stall.see_final(payment)["verdict"]
         seen = poll(lambda: phone.payment(payment), lambda it: not it or it["final"], 30)
         brief = {key: seen.get(key) for key in ("verdict", "final", "saved")}
+        listed = need(lambda: phone.entry(payment), "entry in its history")
+        if listed["verdict"] not in (truth, None) or listed["shown"] not in (truth, "waiting"):
+            return False, f"finally {truth}; its payer's history says {listed['verdict']}, and shows {listed['shown']}"
         return not seen or seen["verdict"] == truth, f"finally {truth}; its payer ({standing(phone)}) says {brief}"
 
 

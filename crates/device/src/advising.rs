@@ -33,7 +33,12 @@ impl<D: Disk> Device<D> {
             Some(Destination::Certified) => Nearby::Kiosk,
             _ => Nearby::Nobody,
         };
-        account.owner.follow_reach(&self.cx.clock, Reach { claimed, hears_ledger: self.cx.floor.hears_ledger() });
+        let reach = Reach { claimed, hears_ledger: self.cx.floor.hears_ledger() };
+        for send in account.owner.follow_reach(&self.cx.clock, reach) {
+            if let Some(wallet) = self.role.wallet_mut() {
+                wallet.check_again(&self.cx.clock, send);
+            }
+        }
         if let Some(full) = self.role.full_mut() {
             full.extend_wait_to(account.owner.awaiting_finality());
             full.share_lag();

@@ -139,7 +139,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether it may tell this verdict of a payment, which is the one that it has.
     pub fn may_tell_verdict(&self, send: &BlockId, judgement: Judgement) -> bool {
-        judgement.is_final || self.may_show_provisional(send) && !self.has_lost_verdict(send)
+        judgement.is_final || self.may_show_provisional(send) && !self.has_lost_verdict(send) && !self.has_lost_touch()
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had

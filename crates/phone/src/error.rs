@@ -20,6 +20,11 @@ pub enum Error {
     /// The device is asking about a payment that it may have had and lost.
     #[error("this device may have lost its record of that payment, and no other has given it back yet; try again")]
     LookingUp,
+    /// The payment was not final when the owner's account was closed.
+    #[error(
+        "this account is closed, so this device cannot learn how that payment ends; ask the payee, a kiosk or the heir"
+    )]
+    ClosedBeforeFinal,
     /// The node lacks blocks that decide another's balance.
     #[error("this node lacks blocks that decide that account's balance; ask its owner's wallet, or try again later")]
     LacksBlocks,

@@ -101,6 +101,13 @@ pub struct Money {
     pub shown: u64,
     /// What she has claimed on such a node's word and has not proved, whether or not she has spent it.
     pub confirmed: u64,
+    /// The part of `shown` that she cannot spend here, since the gateway lacks the blocks behind it. Those may be in a village
+    /// that is cut off, or may have lost or be gone.
+    pub undelivered: u64,
+    /// The number of the checkpoint that the final part is from.
+    pub checkpoint: u64,
+    /// Whether the ledger is known to have got further, and this device has long been unable to hear how.
+    pub stale: bool,
     /// What is left whichever of the owner's payments flip. Unlike an account's `final_balance`, it
     /// leaves out what she has spent since the last checkpoint.
     #[serde(rename = "final")]
@@ -177,7 +184,7 @@ pub struct HistoryEntry {
     #[schema(value_type = String)]
     pub stage: Stage,
     /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`. It is not known while a payment from before a
-    /// lost disk is only `confirmed`.
+    /// lost disk is only `confirmed`, or on a closed account's phone unless it is final. `shown` is then `waiting`.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub verdict: Option<Verdict>,
@@ -196,7 +203,8 @@ pub struct HistoryEntry {
     /// Whether the wallet leaves this payment to the owner unclaimed, because it is risky. It is claimed once it is final
     /// or found to be safe, or by `POST /v1/history/{id}/claim`.
     pub withheld: bool,
-    /// Whether the advice is `wait` because the ledger is in reach, or was in the last minute. That lasts at most 60 s.
+    /// Whether the advice is `wait` because the ledger is in reach, or was in the last minute. That lasts at most 60 s,
+    /// and as long again from when a cut road returns.
     pub awaits_finality: bool,
     /// Whether the advice is `risky`, and a restored wallet cannot tell if this payment is within the limit, since it lacks the
     /// amount of an earlier sale. That lasts until the sale comes back, or the owner overrules the wait for it and sets her limit.
@@ -335,6 +343,9 @@ impl<'a> View<'a> {
                 balance: proved,
                 shown: money.balance,
                 confirmed: money.confirmed,
+                undelivered: device.view().map_or(0, |view| view.undelivered_cents()).min(money.balance),
+                checkpoint: device.balance_checkpoint(),
+                stale: device.is_balance_stale(),
                 safe: proved.min(money.balance - money.provisional),
                 provisional: proved.saturating_sub(money.balance - money.provisional),
                 unclaimed: money.unclaimed,
@@ -384,6 +395,7 @@ impl<'a> View<'a> {
         if !state.status.is_final && !self.device.may_show_provisional(&id) {
             return Err(Error::NotCaughtUp);
         }
+        let is_unknown = !state.status.is_final && self.device.has_lost_touch();
         let (trace, advice) = advice.unzip();
         // A full node has a check only if it has not passed.
         let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check != Check::Passed);
@@ -403,7 +415,7 @@ impl<'a> View<'a> {
             direction,
             with,
             amount: cents,
-            moved: if state.is_confirmed { 0 } else { state.moved },
+            moved: if state.is_confirmed || is_unknown { 0 } else { state.moved },
             owed: state.owing.owed,
             due: state.owing.due,
             repaid: state.owing.repaid,
@@ -415,9 +427,9 @@ impl<'a> View<'a> {
             time: self.time_of(&row),
             day_only: row.day.is_some() && self.device.note(&id).is_none(),
             arrived: arrived.filter(|it| !it.was_catching_up).and_then(|it| it.minute).map(seconds),
-            stage: state.stage(),
-            verdict: if self.device.has_lost_verdict(&id) { None } else { Some(proved) },
-            shown: state.status.verdict,
+            stage: if is_unknown { Stage::Provisional } else { state.stage() },
+            verdict: if is_unknown || self.device.has_lost_verdict(&id) { None } else { Some(proved) },
+            shown: if is_unknown { Verdict::Waiting } else { state.status.verdict },
             confirmed: if state.is_confirmed { Some(state.moved) } else { None },
             can_flip: !state.status.is_final,
             saved: state.saved,

@@ -69,9 +69,9 @@ impl Claims {
     }
 
     /// See [`Waits::poll`].
-    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) {
+    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) -> Vec<BlockId> {
         let unclaimed = self.untraced.iter().chain(&self.due).chain(&self.withheld);
-        self.waits.poll(clock, reach, unclaimed.copied());
+        self.waits.poll(clock, reach, unclaimed.copied())
     }
 
     /// The store's trace of a payment, with what she remembers of it.

@@ -772,11 +772,12 @@ fn a_verdict_whose_proof_is_too_large_to_come_back_is_unknown_until_it_is_final(
 
 /// To her this looks like the money of a village that is still cut off.
 #[test]
-#[should_panic(expected = "her balance has money that is on no disk")]
-fn confirmed_money_leaves_her_balance_once_every_copy_of_its_chain_is_lost() {
+fn confirmed_money_is_set_apart_from_her_balance_once_every_copy_of_its_chain_is_lost() {
     let (mut mesh, _) = village_after_sale(HUGE);
+    let undelivered = |mesh: &Mesh| mesh[STALL].view().unwrap().undelivered_cents();
+    assert_eq!(undelivered(&mesh), 0);
     mesh.lose_disk(KIOSK);
     mesh.chain(&[LEDGER, KIOSK, STALL]);
     mesh.wait(600);
-    assert_eq!(spendable(&mesh), BALANCE, "her balance has money that is on no disk");
+    assert_eq!(spendable(&mesh) - undelivered(&mesh), BALANCE, "her balance has money that is on no disk");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
-use kestrel_light::Message as Light;
+use kestrel_light::{Destination, Message as Light};
 use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 
@@ -66,6 +66,44 @@ fn a_stall_whose_link_drops_for_under_a_minute_does_not_accept_spent_money() {
             assert!(!is_accepted(mesh, STALL, &send));
             advice(mesh, STALL, &send) == Some(Advice::Refuse)
         });
+    }
+}
+
+/// The check ends while the road is cut, and the gateway's answer takes 8 s once it is back.
+#[test]
+fn a_stall_whose_road_returns_late_in_her_wait_does_not_accept_spent_money() {
+    for (mut mesh, back_after) in [45, 52, 55, 57].into_iter().flat_map(|after| towns().map(|mesh| (mesh, after))) {
+        mesh.cut(GATEWAY, STALL);
+        mesh.town.pay(PAYER, 4, BALANCE);
+        mesh.publish_to(LEDGER);
+        let send = pay_stall(&mut mesh);
+        mesh.throughout(back_after, |mesh| !is_accepted(mesh, STALL, &send));
+        mesh.join(GATEWAY, STALL);
+        while mesh[STALL].route().is_none_or(|route| route.destination != Destination::Ledger) {
+            mesh.step();
+        }
+        mesh.delay(GATEWAY, STALL, Duration::from_secs(8));
+        mesh.throughout(8, |mesh| !is_accepted(mesh, STALL, &send));
+        mesh.delay(GATEWAY, STALL, Duration::ZERO);
+        mesh.within(30, |mesh| {
+            assert!(!is_accepted(mesh, STALL, &send), "the road is back after {back_after} s");
+            advice(mesh, STALL, &send) == Some(Advice::Refuse)
+        });
+    }
+}
+
+#[test]
+fn a_road_that_comes_and_goes_makes_a_payment_wait_for_two_minutes_at_most() {
+    for mut mesh in towns() {
+        mesh.is_settling = false;
+        let send = pay_stall(&mut mesh);
+        for _ in 0..4 {
+            mesh.wait(25);
+            mesh.cut(GATEWAY, STALL);
+            mesh.wait(2);
+            mesh.join(GATEWAY, STALL);
+        }
+        mesh.within(12, |mesh| is_accepted(mesh, STALL, &send));
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Verdict};
+use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Order, Refusal};
@@ -265,9 +266,7 @@ fn a_payment_that_a_leaf_has_passed_is_not_outdated_while_the_gateway_s_answer_i
     });
 }
 
-/// An expected failure: a device takes a wake-up that is under 4 s late for a busy processor, and not for a pause.
 #[test]
-#[should_panic(expected = "she accepts spent money")]
 fn a_stall_whose_route_returns_after_five_short_naps_refuses_spent_money() {
     let is_wary_after_naps_of = |seconds| {
         let (mut mesh, send) = spent_money();
@@ -282,6 +281,33 @@ fn a_stall_whose_route_returns_after_five_short_naps_refuses_spent_money() {
         mesh.wait(1);
         is_wary(&mut mesh, &send)
     };
-    assert!(is_wary_after_naps_of(6));
-    assert!(is_wary_after_naps_of(3), "she accepts spent money after 6 s awake");
+    for seconds in [6, 4, 3, 2] {
+        assert!(is_wary_after_naps_of(seconds), "she accepts spent money after 6 s awake, and naps of {seconds} s");
+    }
+}
+
+#[test]
+fn no_wait_for_an_answer_ends_before_the_phone_has_been_awake_for_its_whole_time() {
+    for seed in 0..500 {
+        let (mut dice, mut clock, mut awake) = (Dice::new(seed), Clock::at(Duration::ZERO), Duration::ZERO);
+        let mut asleep = Duration::ZERO;
+        loop {
+            clock.clear();
+            clock.wake_after(Timer::Awake);
+            if clock.has_listened(Timer::Relink, Duration::ZERO) {
+                break;
+            }
+            // It runs until its next wake-up, or falls asleep before that and wakes at least half a second late.
+            let due = clock.wake_at().unwrap() - clock.now();
+            let (mut run, mut nap) = (due, Duration::ZERO);
+            if dice.roll(0..3) == 0 && asleep < Duration::from_secs(22) {
+                run = due * dice.roll(0..101) as u32 / 100;
+                nap = due - run + Duration::from_millis(dice.roll(500..6000) as u64);
+            }
+            (awake, asleep) = (awake + run, asleep + nap + Timer::Awake.period() * u32::from(!nap.is_zero()));
+            clock.advance(clock.now() + run + nap);
+            assert!(clock.now() < Duration::from_secs(120), "seed {seed} waits for ever");
+        }
+        assert!(awake >= Timer::Relink.period(), "seed {seed} has listened for {awake:?}");
+    }
 }

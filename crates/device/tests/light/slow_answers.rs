@@ -50,12 +50,36 @@ fn seconds_to_settle_behind_a_liar(lets_some_through: bool) -> u64 {
     seconds
 }
 
-/// B26 in docs/known-issues.md.
 #[test]
-#[should_panic(expected = "her settled balance is out of date")]
 fn her_balance_settles_in_five_minutes_though_a_relay_lets_few_answers_through() {
     assert!(seconds_to_settle_behind_a_liar(false) <= 300, "the control has failed");
     assert!(seconds_to_settle_behind_a_liar(true) <= 300, "her settled balance is out of date");
+}
+
+#[test]
+fn her_balance_is_called_stale_while_heartbeats_name_later_checkpoints_and_no_answer_comes() {
+    for is_silenced in [false, true] {
+        let mut mesh = Mesh::new("LGll");
+        mesh.chain(&[LEDGER, GATEWAY, RELAY, WALLET]);
+        mesh.wait(20);
+        mesh.meddle(move |_, to, message| match &message {
+            Message::Light(Light::Report(..) | Light::Renewal(..) | Light::Offer(_) | Light::Root(_))
+                if to == WALLET && is_silenced =>
+            {
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+        mesh.pay(GATEWAY, WALLET, 7);
+        for second in 0..400 {
+            mesh.wait(1);
+            let is_right = settled(&mesh, WALLET) == BALANCE + 7;
+            assert!(is_silenced || !mesh[WALLET].is_balance_stale(), "a sound route makes it stale");
+            assert!(is_right || !(80..120).contains(&second) || mesh[WALLET].is_balance_stale(), "at {second} s");
+            assert!(!is_right || mesh[WALLET].balance_checkpoint() == mesh[LEDGER].lattice().last_checkpoint().0);
+        }
+        assert_eq!(settled(&mesh, WALLET), BALANCE + 7);
+    }
 }
 
 /// Every link is as slow as the deterministic simulation's slowest.

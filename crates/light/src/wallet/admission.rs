@@ -1,7 +1,6 @@
 //! How a light wallet takes evidence in, and brings up to date all that this bears on.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Body, Keyring, Run};
 use kestrel_proof::{Changes, Evidence, Forged, Judgement, StateRoot, Terms, Verified};
@@ -143,11 +142,8 @@ impl LightWallet {
         self.note_replaced_proofs(verified, first_new);
         // The ledger has decided a send that a leaf has passed. A node in reach gets time to say how, before that is a warning.
         for send in beyond_leaves {
-            let is_provisional = self.payments.get(&send).is_some_and(|entry| !entry.judgement.is_final);
-            if is_provisional && self.held().covered_since(&send).is_some() && self.may_be_answered(clock) {
-                self.checks.reopen(&send);
-                self.begin_check(clock, send);
-                self.watches.add(send, Duration::ZERO, true);
+            if self.held().covered_since(&send).is_some() && self.may_be_answered(clock) {
+                self.check_again(clock, send);
             }
         }
         if changes.revised.contains(&self.me) {

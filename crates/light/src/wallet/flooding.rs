@@ -1,7 +1,8 @@
 //! When a light wallet floods the query that it has sent on its route.
 //!
 //! Every device pays for a flooded query, and a long road is slow without any liar. So the wallet floods only when the best
-//! node in reach has been silent for a long time. Routes can shorten that time, and never lengthen it.
+//! node in reach has been silent for a long time. Routes can shorten that time, and never lengthen it. A route that has
+//! lately failed gets less, or a relay that lets one answer through now and then could put off every flood.
 
 use std::time::Duration;
 
@@ -21,6 +22,10 @@ pub(super) struct Flooding {
     silent_since: Option<Duration>,
     /// The kind of node that has answered by the floor, until the route does as well.
     relies_on: Option<Destination>,
+    /// When a silence last ended that no crowd explains, and that had outlasted a check.
+    failed_at: Option<Duration>,
+    /// When that node last answered, or renewed its answer.
+    heard_at: Duration,
     last: Option<Flooded>,
 }
 
@@ -44,20 +49,29 @@ impl Flooded {
 impl Flooding {
     /// The newest query has had an answer on the route. Says whether the wallet is to go by it. While the floor reaches a
     /// better node, a lesser one could only mislead it about what to deliver and to ask for.
-    pub fn hear_on_route(&mut self, by: Destination, best: Option<Destination>) -> bool {
+    pub fn hear_on_route(&mut self, clock: &Clock, by: Destination, best: Option<Destination>) -> bool {
         if self.relies_on.is_some_and(|node| node < by) {
             return false;
         }
         self.relies_on = None;
-        self.note_answered(by, best);
+        self.note_answered(clock, by, best);
         true
     }
 
     /// The newest query has had an answer by either way.
-    pub fn note_answered(&mut self, by: Destination, best: Option<Destination>) {
-        if best.is_none_or(|best| by <= best) {
-            self.silent_since = None;
+    pub fn note_answered(&mut self, clock: &Clock, by: Destination, best: Option<Destination>) {
+        if best.is_some_and(|best| by > best) {
+            return;
         }
+        self.heard_at = clock.now();
+        let silence = self.silent_since.take().map_or(Duration::ZERO, |since| clock.now() - since);
+        if silence >= Timer::LongestCheck.period() && !clock.was_overloaded() {
+            self.failed_at = Some(clock.now());
+        }
+    }
+
+    pub fn note_renewal(&mut self, clock: &Clock) {
+        self.heard_at = clock.now();
     }
 
     /// Takes an answer that the floor has brought, if it is to the last flooded query.
@@ -74,7 +88,9 @@ impl Flooding {
     /// Whether the route has had its time.
     fn is_route_silent(&mut self, clock: &Clock, has_route: bool) -> bool {
         let since = *self.silent_since.get_or_insert(clock.now());
+        let has_failed = self.failed_at.is_some_and(|at| since < at + Timer::RepeatedDemotion.period());
         let patience = match (self.relies_on.is_some(), has_route) {
+            (false, true) if has_failed && !clock.was_overloaded() => Timer::FloodAgain,
             (false, true) => Timer::SilentRoute,
             (false, false) => Timer::LostQuery,
             (true, true) => Timer::FloodAgain,
@@ -99,6 +115,18 @@ impl LightWallet {
     pub fn flood(&mut self, clock: &Clock, floor: &mut Floor) {
         self.flood_if_silent(clock, floor);
         self.flood_checks_if_silent(clock, floor);
+    }
+
+    /// The number of the checkpoint at which the owner's settled balance was proved.
+    pub fn balance_checkpoint(&self) -> u64 {
+        self.held().leaves(&self.me).next().map_or(0, |proof| proof.number)
+    }
+
+    /// Whether a heartbeat has named a later checkpoint than that, and an answer or its renewal is long overdue.
+    pub fn is_balance_stale(&self, now: Duration, floor: &Floor) -> bool {
+        let is_unanswered = self.flooding.silent_since.is_some_and(|since| now >= since + Timer::FloodAgain.period());
+        let is_unrenewed = now >= self.flooding.heard_at + Timer::Renewal.period() + Timer::Heartbeat.period();
+        (is_unanswered || is_unrenewed) && floor.ledger_checkpoint() > Some(self.balance_checkpoint())
     }
 
     /// Whether any route to a certified node has lately been claimed. Under congestion routes come and go, and a distance

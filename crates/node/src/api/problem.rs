@@ -95,6 +95,7 @@ impl From<Error> for Problem {
             Error::BadCode(bad) => bad.into(),
             Error::NotCaughtUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready"),
             Error::LookingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("looking-up"),
+            Error::ClosedBeforeFinal => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("closed-before-final"),
             Error::LacksBlocks => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("lacks-blocks"),
             Error::NotDurable | Error::NotWritten(_) => {
                 Self::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full")

@@ -171,6 +171,7 @@ impl Phone {
             Lookup::Found(judgement) if device.may_tell_verdict(&id, judgement) => {
                 describe(device, &id, judgement).map(Some).ok_or(Error::NotDurable)
             }
+            Lookup::Found(_) if device.has_lost_touch() => Err(Error::ClosedBeforeFinal),
             Lookup::Absent if device.may_answer_look_ups() => Ok(None),
             Lookup::Pending if device.may_answer_look_ups() => Err(Error::LookingUp),
             _ => Err(Error::NotCaughtUp),

@@ -1,7 +1,8 @@
 //! The waits that are no doubt about a payment. Each lasts at most a minute, and then the checks decide.
 //!
 //! While the ledger is in reach, or was in the last minute, "Hand it over" waits for a new payment to become final. No check
-//! can see a rival that is on its way to another gateway, and a link that has just dropped often returns.
+//! can see a rival that is on its way to another gateway, and a link that has just dropped often returns. When it does, the
+//! minute begins again, once, so that no wait ends in the seconds before the gateway's answer.
 //!
 //! A restart breaks every link, and must not end a wait. So the wallet log says what was in reach, and a start counts that
 //! as having been in reach just now. See `journal/waiting-for-finality.md`.
@@ -53,6 +54,8 @@ pub(crate) struct Waits {
     /// The payments that wait for finality, and when each began to, oldest first.
     running: BTreeSet<BlockId>,
     by_age: VecDeque<(Duration, BlockId)>,
+    /// Those whose wait has begun again.
+    restarted: BTreeSet<BlockId>,
     /// When this run began, for its first minute.
     started_at: Option<Duration>,
     /// What had been in reach before that.
@@ -82,9 +85,10 @@ impl Waits {
     }
 
     /// Follows what is in reach, and ends the waits that have run out. The `unclaimed` payments have never been accepted, so
-    /// they begin to wait if the ledger has just come in reach.
-    pub fn poll(&mut self, clock: &Clock, reach: Reach, unclaimed: impl Iterator<Item = BlockId>) {
+    /// they begin to wait if the ledger has just come in reach. Returns the payments whose wait has begun again.
+    pub fn poll(&mut self, clock: &Clock, reach: Reach, unclaimed: impl Iterator<Item = BlockId>) -> Vec<BlockId> {
         let is_over = |since: Duration| is_minute_over(clock, since);
+        let had_road = self.has_road();
         self.follow_sleep(clock);
         let (best, lost_at) = (self.claimed.0, self.claimed.1.unwrap_or(clock.now()));
         self.claimed =
@@ -92,20 +96,34 @@ impl Waits {
 
         let was_ledger_near = self.nearby == Nearby::Ledger;
         self.nearby = if reach.hears_ledger { Nearby::Ledger } else { self.claimed.0 };
+        let mut restarted = Vec::new();
         if self.nearby != Nearby::Ledger {
-            (self.running, self.by_age) = Default::default();
+            (self.running, self.by_age, self.restarted) = Default::default();
         } else if !was_ledger_near {
             unclaimed.for_each(|send| self.begin(clock, send));
+        } else if self.has_road() && !had_road {
+            restarted = self.restart(clock);
         }
         while let Some(&(since, send)) = self.by_age.front()
             && is_over(since)
         {
             self.by_age.pop_front();
             self.running.remove(&send);
+            self.restarted.remove(&send);
         }
         if self.started_at.is_some_and(is_over) {
             (self.started_at, self.before_start) = (None, Nearby::Nobody);
         }
+        restarted
+    }
+
+    /// Each wait begins again only once, or a road that comes and goes would stop trade.
+    fn restart(&mut self, clock: &Clock) -> Vec<BlockId> {
+        let sends = Vec::from_iter(self.running.difference(&self.restarted).copied());
+        self.by_age.retain(|(_, send)| self.restarted.contains(send));
+        self.by_age.extend(sends.iter().map(|send| (clock.now(), *send)));
+        self.restarted.extend(&sends);
+        sends
     }
 
     fn follow_sleep(&mut self, clock: &Clock) {

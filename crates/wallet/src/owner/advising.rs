@@ -8,9 +8,10 @@ use crate::advice::Reach;
 use crate::{Check, LogEntry, Trace, View};
 
 impl Owner {
-    /// Tells her which nodes are in reach. Call it before each [`Owner::poll`].
-    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) {
-        self.claims.follow_reach(clock, reach);
+    /// Tells her which nodes are in reach. Call it before each [`Owner::poll`]. Returns the payments to check again, since
+    /// the road has returned while they wait for finality.
+    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) -> Vec<BlockId> {
+        self.claims.follow_reach(clock, reach)
     }
 
     /// All that she knows for and against a payment to her.

@@ -5,7 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, dateOf, languageButtons, money, t } from "../common/text.js";
 import { debtNotices } from "./debts.js";
-import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
+import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
@@ -54,10 +54,12 @@ function balanceOf({ money: has, last_known_balance: last, limit, limit_origin: 
   if (!has && last !== null) return [h("h1", {}, t("balance-last-known")), h("p.total.soft", {}, money(last))];
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
+  const spendable = has.shown - has.undelivered;
   return [
-    h("div", {}, h("h1", {}, t("balance")), h("p.total", {}, money(has.shown))),
-    h("div.parts", {}, part("final", has.final), part("provisional", has.shown - has.final)),
-    has.shown > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(has.shown - has.balance) })),
+    h("div", {}, h("h1", {}, t(has.stale ? "balance-last-known" : "balance")), h("p.total", {}, money(spendable))),
+    h("div.parts", {}, part("final", has.final), part("provisional", Math.max(0, spendable - has.final))),
+    spendable > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(spendable - has.balance) })),
+    has.undelivered > 0 && note("care", "wait", t("balance-undelivered", { amount: money(has.undelivered) })),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
     has.at_risk > 0 && gauge(has, limit),
     limit === 0 && [note("plain", "warning", t(origin === "restored" ? "limit-restored" : "limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
@@ -135,7 +137,7 @@ function row(payment) {
       faceOf(payment.with),
       h("div.grow", {},
         h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("span.sums", {}, sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered"))),
-        h("div.row.line", {}, stage(name), Boolean(dateOf(payment)) && h("time.soft", {}, dateOf(payment))),
+        h("div.row.line", {}, stageOf(payment), Boolean(dateOf(payment)) && h("time.soft", {}, dateOf(payment))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),

@@ -46,6 +46,15 @@ export const heading = (title, back = to("")) =>
 
 export const stage = (name) => h(`span.stage.${name}`, {}, icon(name), t(`stage-${name}`));
 
+/**
+ * A closed account's phone does not hear how its unsettled payments end.
+ * @param {{stage: string, verdict: ?string}} payment
+ */
+export function stageOf(payment) {
+  const isUnknown = payment.verdict === null && state.wallet.standing === "closed";
+  return isUnknown ? h("span.stage.sending", {}, icon("warning"), t("stage-unknown")) : stage(payment.stage);
+}
+
 /** What the owner calls an account. A name never comes from a request, where anybody could claim any. */
 export function nameOf(address) {
   return address === state.wallet.agency ? t("agency") : (recall("names", {})[address] ?? shorten(address));

@@ -7,7 +7,7 @@ import { ago, dateOf, explain, money, payersDateOf, t, when } from "../common/te
 import { debtNotices, nextStep } from "./debts.js";
 import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
-import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to } from "./parts.js";
+import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, stageOf, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { servePayment } from "./serving.js";
@@ -288,7 +288,7 @@ function wordsOf(payment) {
   return h("p.words", {}, h("span.soft", {}, t(`words-${payment.direction}`)), h("bdi", {}, payment.note.words));
 }
 
-const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.soft", {}, t(payment.can_flip ? "can-flip-until-final" : "means-final")));
+const meaning = (payment) => h("p.meaning", {}, stageOf(payment), h("span.soft", {}, t(payment.can_flip ? "can-flip-until-final" : "means-final")));
 
 const rejection = (payment) => [
   h("p.meaning", {}, payment.direction === "in" && stage("rejected"), h("b", {}, reason(payment))),
