@@ -12,6 +12,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
 | | [optional-fields](optional-fields.md) | A send can have an order tag and a due date, and pays for them only if it does. |
+| | [returns](returns.md) | A grant names its missing send, and its payee returns it if that comes. |
 | | [secret-names](secret-names.md) | A programme's name is encrypted in its grants, and old grants still count. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Sums that the books hold for a person's decision. Each must reach its payee once."""
 
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
@@ -11,9 +12,10 @@ from corrections import make_batch, transfers
 from ledger_recovery import NET, equivocate, follow_new_key, name_new_key, notarised, ok, pay_finally, start
 from rigs.cases import CASES, case, main
 from rigs.console import call, carry_list, done, funded_phones, register
+from rigs.old_release import stopped_mesh_of_3daae852
 from rigs.programme import Programme
 from rigs.waiting import need, poll
-from rigs.world import GRANT
+from rigs.world import GRANT, Phone, has, settled
 
 CASES.clear()  # those of the files above
 
@@ -92,12 +94,16 @@ def pay_a_withheld_sum(binary: Path, loses_books: bool, mints_late: bool) -> tup
         return (paid, owed(office)) == ([("Stall", "111", "30.00")], []), f"the bank pays {paid}"
 
 
-def grant_a_missing_send(office: Programme, arrives: bool) -> None:
-    """A household pays a stall 20.00 while their kiosk is cut off, and the agency makes that good."""
+def grant_a_missing_send(office: Programme, arrives: bool) -> int:
+    """A household pays a stall 20.00 while their kiosk is cut off, and the agency makes that good.
+
+    Returns the cents that the stall had before.
+    """
     register(office, "payer")
     stall = register(office, "stall", bank="111")
     carry_list(office)
     funded_phones(office, "payer", "stall")
+    before = need(lambda: office.balance("stall", "agency"), "balance")
     office.stop("kiosk", "stall")
     office.start("kiosk")
     send = office.pay("payer", "stall", 2000)
@@ -106,72 +112,73 @@ def grant_a_missing_send(office: Programme, arrives: bool) -> None:
         office.stop("kiosk")
         office.start("kiosk", uplink=True)
         need(lambda: office.get("agency", f"payments/{send}").get("final"), "late send")
+    return before
+
+
+def stall_comes_to_town(office: Programme, has_arrived: bool) -> None:
+    """Waits until she has been made whole once, and that is final."""
+    office.start("stall", "--light", near="agency")
+    if has_arrived:
+        history = partial(office.get, "stall", "history")
+        need(
+            lambda: any(it["direction"] == "out" and it["stage"] == "final" for it in history().get("payments", [])),
+            "return",
+        )
+    need(lambda: office.get("stall", "wallet").get("money"), "balance")
 
 
 @case
-def late_send_and_its_grant_go_unnoticed_in_a_round(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """With the trigger the send arrives after its grant. The next round must ask, and the one after that must not."""
+def grant_for_a_late_send_is_returned_and_holds_no_round(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """With the trigger the send arrives after its grant. A round pays in full, and she has the 20.00 once."""
     with Programme(binary) as office:
-        grant_a_missing_send(office, arrives=trigger)
-        full, less = (f"address,cents\n{office.address('stall')},{cents}\n" for cents in (5000, 3000))
-        # Confirming a row that is held back for another reason decides nothing about the send.
-        top_up = f"address,cents,reference\n{office.address('stall')},100,more\n"
-        office.grants(top_up, "May food", "--pay", "--confirm", "2").check_returncode()
-        faults = done(office, "POST grants/check?programme=June&even_if_repeated=true", full.encode()).json()["faults"]
-        held = [(fault["code"], fault["paid"]) for fault in faults]
-        office.grants(less if held else full, "June", "--pay", "--confirm", "2").check_returncode()
-        office.grants(full, "Winter", "--pay").check_returncode()
-        paid = [paid_by(office, programme) for programme in ("June", "Winter")]
-        right = ([("overpaid", 2000)], [3000, 5000]) if trigger else ([], [5000, 5000])
-        return (held, paid) == right, f"the dry run holds {held}, and two rounds pay {paid}"
+        before = grant_a_missing_send(office, arrives=trigger)
+        file = f"address,cents\n{office.address('stall')},4000\n"
+        faults = done(office, "POST grants/check?programme=June", file.encode()).json()["faults"]
+        office.grants(file, "June", "--pay").check_returncode()
+        stall_comes_to_town(office, trigger)
+        balance = poll(lambda: office.balance("stall", "agency"), lambda cents: cents == before + 6000, 60)
+        return (faults, balance) == ([], before + 6000), f"the dry run holds {faults}, and she has {balance}"
 
 
 @case
-def late_send_and_its_grant_go_unnoticed_in_a_batch(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The same for the stall's next two cash-outs."""
+def return_of_a_grant_is_no_cash_out(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The stall also cashes out that very sum. The bank owes her only that, and an export passes its audit."""
     with Programme(binary) as office:
         grant_a_missing_send(office, arrives=trigger)
-        office.start("stall", "--light", near="agency")
+        stall_comes_to_town(office, trigger)
         office.pay("stall", "agency", 2000)
         first = need(lambda: owed(office), "cash-out")
-        if first[0][1]:
-            decide_held(office, settled=True)
-        else:
-            make_batch(office)
+        make_batch(office)
         office.pay("stall", "agency", 1000)
         second = need(lambda: owed(office), "second cash-out")
-        right = [(2000, "overpaid" if trigger else None), (1000, None)]
-        return first + second == right, f"the page lists {first}, and then {second}"
+        office.ok("export", "out", "--network", "network.json", "--data", "agency")
+        office.ok("audit", "out", "--network", "network.json")
+        return first + second == [(2000, None), (1000, None)], f"the page lists {first}, and then {second}"
 
 
 @case
-def settled_overpayment_still_holds_a_row(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The stall hands the 20.00 back, which is settled otherwise. With the trigger she has no bank account."""
-    with Programme(binary) as office:
-        grant_a_missing_send(office, arrives=True)
-        stall = office.address("stall")
-        if trigger:
-            done(office, f"PUT households/{stall}", {"name": "stall", "members": 1, "bank": ""})
-        office.start("stall", "--light", near="agency")
-        office.pay("stall", "agency", 2000)
-        held = need(lambda: owed(office), "cash-out")
-        decide_held(office, settled=True)
-        file = f"address,cents\n{stall},5000\n".encode()
-        faults = done(office, "POST grants/check?programme=June&even_if_repeated=true", file).json()["faults"]
-        return not faults, f"it was held as {held}, and the next round says {faults}"
+def earlier_release_s_overpayment_is_asked_back_once(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Of two in the old books, one was decided. With the trigger a person asks the other back, and else settles it."""
+    with stopped_mesh_of_3daae852(binary) as mesh:
+        for node in mesh["L A G s q"]:
+            node.start()
+        agency, stall, other = mesh["A s q"]
+        agency.ready()
+        [listed] = need(lambda: agency.ask("overpayments")[1].get("grants"), "list")
+        words = ("overpayments", "--ask-back" if trigger else "--settled", listed["send"], "--data", agency.data)
+        exits = [mesh.run(*words).returncode for _ in range(2)]
+        has(stall, GRANT + (2000 if trigger else 4000))
+        settled(agency, stall)
+        stall.restart("empty")
+        stall.ready()
+        settled(stall, other)
+        seen = (listed["payee"] == stall.address, exits, owed_cents(agency), agency.ask("overpayments")[1]["grants"])
+        balances = [node.money()["balance"] - GRANT for node in (stall, other)]
+        return (seen, balances) == ((True, [0, 1], 0, []), [2000 if trigger else 4000, 5000]), f"{seen}, {balances}"
 
 
-@case
-def overpayment_is_asked_for_twice(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A row is lowered by what was overpaid, and confirmed. With the trigger it is also held as `paid-before`."""
-    with Programme(binary) as office:
-        grant_a_missing_send(office, arrives=True)
-        stall = office.address("stall")
-        lowered = f"address,cents,reference\n{stall},3000,more\n"
-        office.grants(lowered, "May food" if trigger else "June", "--pay", "--confirm", "2").check_returncode()
-        file = f"address,cents\n{stall},5000\n".encode()
-        faults = done(office, "POST grants/check?programme=Winter&even_if_repeated=true", file).json()["faults"]
-        return not faults, f"the next round says {faults}"
+def owed_cents(agency: Phone) -> int:
+    return sum(row["cents"] for row in agency.ask("cash-outs")[1]["owed"])
 
 
 @case

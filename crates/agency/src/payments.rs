@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use kestrel_lattice::debts::is_forfeit_payout;
+use kestrel_lattice::debts::{is_forfeit_payout, is_return};
 use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
 use kestrel_wallet::name_key::{ENCRYPTED_PROGRAMME, NameKey};
 use kestrel_wallet::names::{PaymentName, Series};
@@ -36,7 +36,7 @@ pub struct Labels {
 
 /// Writes that table, a checkpoint at a time.
 pub struct PaymentTable {
-    agency: Address,
+    network: Network,
     currency: String,
     names: BTreeMap<Series, String>,
     settled_by: Option<BTreeMap<u64, Option<u64>>>,
@@ -74,7 +74,7 @@ impl PaymentTable {
             }
         }
         let settled_by = labels.settled_by.clone().map(BTreeMap::from_iter);
-        Self { agency: network.agency_address(), currency: labels.currency.clone(), names, settled_by }
+        Self { network: network.clone(), currency: labels.currency.clone(), names, settled_by }
     }
 
     /// The file's first lines.
@@ -143,16 +143,16 @@ impl PaymentTable {
     fn kind(&self, block: &Block, payee: Address, series: Option<Series>) -> &'static str {
         match (block.body.purpose(), series) {
             _ if matches!(block.body, Body::Mint { .. }) => "mint",
+            (purpose, _) if is_return(&self.network, &block.account, &payee, purpose) => "return",
             (Some(Purpose::Repays { .. }), _) => "repayment",
             (Some(Purpose::Discharges(_)), _) => "discharge",
             (Some(Purpose::Waives(_)), _) => "waiver",
             (Some(Purpose::Upholds(_)), _) => "ruling",
-            (Some(Purpose::Returns(_)), _) => "return",
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
             (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",
             (Some(Purpose::Name(_)), _) => "reimbursement",
-            _ if payee == self.agency => "to-agency",
+            _ if payee == self.network.agency_address() => "to-agency",
             _ => "payment",
         }
     }

@@ -68,6 +68,7 @@ impl UsedAccount {
         Some(NamedOrder {
             name,
             order: Order { request, to: heir, amount: Amount::try_from(self.balance()).ok()?, minute },
+            for_send: None,
         })
     }
 }

@@ -48,7 +48,7 @@ impl Statement {
             let series = payment.name.map(|name| self.key.decrypt(name.series));
             self.has_names |= series.is_some();
             let is_grant = match &series {
-                Some(series) => Kind::Programme.includes(series),
+                Some(series) => Kind::Programme.includes(series) || payment.for_send.is_some(),
                 None => !self.has_names && Purpose::is_ordinary(lattice.purpose(at)),
             };
             if is_grant && payment.minute.is_some_and(|minute| self.period.contains(&(u64::from(minute) * 60))) {

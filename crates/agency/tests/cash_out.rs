@@ -13,7 +13,7 @@ use kestrel_lattice::{BlockId, Body, Purpose};
 use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{NameIndex, NamedOrder};
 
-fn sign(town: &mut Town, NamedOrder { name, order }: NamedOrder) -> BlockId {
+fn sign(town: &mut Town, NamedOrder { name, order, .. }: NamedOrder) -> BlockId {
     let purpose = Some(Box::new(Purpose::Name(name.into())));
     town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: order.minute, purpose, tag: None, due: None })
 }

@@ -5,10 +5,10 @@ mod written_off;
 
 use kestrel_agency::compensation::{Mandate, Plan, Terms};
 use kestrel_agency::{CapSearch, Forfeit, LossSearch};
-use kestrel_lattice::debts::{Debt, Debts, WriteOff, up_to};
+use kestrel_lattice::debts::{Debt, Debts, GrantForSend, WriteOff, up_to};
 use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, BlockId, Body, Estates, LocalBody};
+use kestrel_lattice::{Block, BlockId, Body, Estates, LocalBody, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -107,6 +107,14 @@ fn run_wallets(town: &mut Town, away: &[usize]) {
                     append(town, number, debt.repayment(&town.lattice, debt.cents.try_into().unwrap(), 0));
                 }
                 town.lattice.update();
+                let balance = town.lattice.balance(account);
+                if let Some(debt) = Debts::new(&town.lattice).returns(account).into_iter().find(|debt| debt.due > 0)
+                    && balance > 0
+                {
+                    let purpose = Purpose::Repays { send: debt.send, face: debt.face };
+                    append(town, number, send(debt.to, debt.due.min(balance)).with_purpose(purpose));
+                    town.lattice.update();
+                }
             }
         }
     }
@@ -727,17 +735,67 @@ fn top_up(town: &mut Town, payer: usize, debts: Vec<Debt>) -> u64 {
     debts.iter().map(|debt| debt.cents).sum()
 }
 
-/// The send was taken for lost. A grant names no send on the chain, so nothing can take it back.
+/// The agency makes good the send that an account has claimed last.
+fn grant_last_claim(town: &mut Town, payee: usize, cents: u64) -> BlockId {
+    let send = town.lattice.block(town.at(&town.heads[payee])).source_id().unwrap();
+    let face = cents.try_into().unwrap();
+    town.sign(AGENCY, GrantForSend { send, face }.body(town.heads[payee].account, face, 1))
+}
+
 #[test]
-#[should_panic(expected = "the payee has both")]
 fn a_missing_send_that_comes_after_its_grant_is_not_had_twice() {
-    let mut town = Town::new(&[50, 0]);
+    for granted in [30, 50, 70] {
+        let mut town = Town::new(&[50, 0]);
+        let [reserve] = balances(&town, [AGENCY]);
+        let late = claim_early(&mut town, 2, 1, 50);
+        grant_last_claim(&mut town, 2, granted);
+        run_wallets(&mut town, &[]);
+        assert_eq!(balances(&town, [2]), [granted]);
+        town.sign(1, late);
+        compensate(&mut town, &[]);
+        assert_eq!(balances(&town, [AGENCY, 2]), [reserve, 50], "the payee has both");
+        let book = kestrel_agency::cash_out::CashBook::whole(&town.lattice);
+        assert_eq!(book.owed(&Default::default()), [], "a return is no cash-out");
+        crate::ranges::assert_agreement(&town, [town.lattice.last_checkpoint().0]);
+    }
+}
+
+#[test]
+fn a_grant_for_a_send_that_loses_is_returned_only_as_that_is_repaid_and_is_not_compensated_again() {
+    for is_closed in [false, true] {
+        let mut town = Town::new(&[50, 0, 0]);
+        let (fork, late) = (town.heads[1], claim_early(&mut town, 2, 1, 50));
+        grant_last_claim(&mut town, 2, 50);
+        town.pay(1, 3, 30);
+        run_wallets(&mut town, &[]);
+        let ([reserve], head) = (balances(&town, [AGENCY]), std::mem::replace(&mut town.heads[1], fork));
+        town.sign(1, late);
+        town.heads[1] = head;
+        run_wallets(&mut town, &[1]);
+        assert_eq!(balances(&town, [AGENCY, 2]), [reserve, 50]);
+
+        assert_eq!(compensate(&mut town, if is_closed { &[1] } else { &[] }), 0);
+        assert_eq!(balances(&town, [AGENCY, 2]), [reserve + 20, 50], "{is_closed}");
+    }
+}
+
+#[test]
+fn a_return_that_moves_too_little_is_no_debt_of_its_own_and_an_heir_returns_the_rest() {
+    let mut town = Town::new(&[50, 0, 0]);
+    let [reserve] = balances(&town, [AGENCY]);
     let late = claim_early(&mut town, 2, 1, 50);
-    town.pay(AGENCY, 2, 50);
-    town.anchor();
+    let grant = grant_last_claim(&mut town, 2, 50);
     town.sign(1, late);
-    compensate(&mut town, &[]);
-    assert_eq!(balances(&town, [2]), [50], "the payee has both");
+    town.anchor();
+    town.send(2, 3, 30);
+    town.sign(2, kestrel_lattice::fixture::repayment(grant.account, 50, grant));
+    town.anchor();
+    let (debts, payee) = (Debts::new(&town.lattice), town.account(2));
+    assert_eq!((debts.liabilities(payee).len(), debts.returns(payee)[0].due, debts.arrears(payee)), (1, 30, 0));
+
+    town.close(2, 3);
+    run_wallets(&mut town, &[]);
+    assert_eq!(balances(&town, [AGENCY, 3]), [reserve, 50]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn finding(failure: Failure) -> Finding {
 }
 
 fn retire(town: &mut Town, redemption: &Redemption) {
-    let NamedOrder { name, order } = redemption.retirement(&town.fixture.network, 1, 0);
+    let NamedOrder { name, order, .. } = redemption.retirement(&town.fixture.network, 1, 0);
     let purpose = Some(Box::new(Purpose::Name(name.into())));
     town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: 0, purpose, tag: None, due: None });
 }

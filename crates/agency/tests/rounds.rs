@@ -7,7 +7,7 @@ use kestrel_agency::grants::{Fault, GrantFile, Kind, Median, Name, Outcome, Repe
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
 use kestrel_wallet::name_key::NameKey;
-use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder};
+use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder, PaymentName};
 use kestrel_wallet::succession::OrderedClosings;
 use kestrel_wallet::{LogEntry, Owner};
 
@@ -73,7 +73,6 @@ impl Agency {
             payees,
             held_back: Default::default(),
             twins: self.twins.clone(),
-            overpaid: Default::default(),
             has_lost_records: false,
             is_screened: false,
             unnamed_from: Some(self.first_seq),
@@ -174,7 +173,7 @@ fn empty_log(town: &Town) -> Owner {
     Owner::open(town.keys[0].clone(), &town.fixture.network, Vec::new(), true, Default::default())
 }
 
-fn body(NamedOrder { name, order }: &NamedOrder) -> Body {
+fn body(NamedOrder { name, order, .. }: &NamedOrder) -> Body {
     Body::Send {
         to: order.to,
         amount: order.amount,
@@ -449,12 +448,14 @@ fn branches_that_number_an_accounts_rows_differently_pay_each_row_once() {
 }
 
 #[test]
-fn no_other_programme_grants_a_missing_send_again_after_a_lost_disk_or_to_an_heir() {
+fn no_programme_grants_a_missing_send_again_that_an_earlier_version_has_granted() {
     let (mut agency, held) = (Agency::new(), run(&[], &[], &[(2, Fault::PaidBefore(50))]));
     let payment = Body::send(agency.town.heads[1].account, 50.try_into().unwrap(), 0);
     let send = agency.town.fixture.network.id(&Block::after(&agency.town.heads[3], payment));
     let [row, edited_row, heirs_row] = ["{1},50", "{1},55", "{2},50"].map(|start| format!("{start},{send}"));
-    assert_eq!(agency.pay(&row, ""), run(&[2], &[], &[]));
+    let order = agency.check("May", &row, "").1[0].order;
+    let name = PaymentName { series: Name::new(Kind::Programme, "May").series(), ordinal: 0, approved: 1 };
+    agency.town.heads[0] = agency.sign_after(agency.town.heads[0], body(&NamedOrder::new(name, order)), order.request);
     assert_eq!(agency.check("June", &row, "").0, run(&[], &[2], &[]));
     agency.close(1, 2);
     let heirs_run = agency.check("June", &heirs_row, "").0;
@@ -465,6 +466,45 @@ fn no_other_programme_grants_a_missing_send_again_after_a_lost_disk_or_to_an_hei
     assert_eq!(heirs_run, held);
     assert_eq!(agency.pay(&row, ""), run(&[], &[2], &[]));
     assert_eq!(agency.check("June", &row, "2").0, run(&[2], &[], &[]));
+}
+
+#[test]
+fn a_grant_for_a_missing_send_names_it_and_is_signed_once_after_a_fork_or_a_lost_disk() {
+    let mut agency = Agency::new();
+    let send = BlockId { seq: 9, ..agency.town.heads[3] };
+    let [row, edited_row, heirs_row] = ["{1},50", "{1},55", "{2},50"].map(|start| format!("{start},{send}"));
+    let (fork, order) = (agency.town.heads[0], agency.check("May", &row, "").1[0]);
+    agency.pay("{1},50,food", "");
+    agency.town.anchor();
+    agency.sign_after(fork, agency.index.body(&agency.town.lattice, &order), order.order.request);
+    assert_eq!(agency.repeat_lost(), [50]);
+    let signed = agency.town.lattice.purpose(agency.town.at(&agency.town.heads[0]));
+    assert_eq!(signed, Some(Purpose::Repays { send, face: order.order.amount }));
+
+    agency.close(1, 2);
+    agency.lose_disk();
+    assert_eq!(agency.check("June", &row, "2").0, run(&[], &[2], &[]));
+    assert_eq!(agency.check("June", &edited_row, "2").0, run(&[], &[], &[(2, Fault::Changed)]));
+    assert_eq!(agency.check("June", &heirs_row, "").0, run(&[], &[], &[(2, Fault::PaidBefore(50))]));
+}
+
+#[test]
+fn a_short_grant_is_topped_up_by_no_more_than_it_lacks_and_only_to_its_payee() {
+    let mut agency = Agency::new();
+    let reserve = agency.town.lattice.balance(agency.town.account(0));
+    agency.town.sign(0, kestrel_lattice::fixture::send(agency.town.heads[3].account, reserve - 30));
+    agency.pay("{1},50,food", "");
+    let short = agency.town.heads[0];
+    let refused = run(&[], &[], &[(2, Fault::NotLacking)]);
+    assert_eq!(agency.check("Rest", &format!("{{1}},20,{short}"), "").0, refused);
+    agency.town.anchor();
+    for row in [format!("{{1}},21,{short}"), format!("{{2}},20,{short}")] {
+        assert_eq!(agency.check("Rest", &row, "").0, refused);
+    }
+    agency.town.sign(0, kestrel_lattice::fixture::mint(20));
+    assert_eq!(agency.pay(&format!("{{1}},20,{short}"), "2"), run(&[2], &[], &[]));
+    let owing = kestrel_lattice::debts::Debts::new(&agency.town.lattice).owing(agency.town.at(&short));
+    assert_eq!((owing.owed, owing.repaid), (0, 20));
 }
 
 #[test]

@@ -1328,3 +1328,48 @@ fn a_purchase_at_the_same_price_in_the_same_minute_is_paid_after_a_restore() {
     hamlet_comes_to_town(&mut mesh);
     assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two orders are one block");
 }
+
+/// The agency grants the stall a purchase that the ledger lacks.
+fn grant_for(mesh: &mut Mesh, send: BlockId) {
+    let grant = kestrel_lattice::debts::GrantForSend { send, face: PRICE.try_into().unwrap() };
+    mesh.town.sign(0, kestrel_lattice::fixture::mint(PRICE));
+    mesh.town.sign(0, grant.body(mesh.address(STALL), grant.face, 1));
+    mesh.publish_to(LEDGER);
+}
+
+#[test]
+fn a_payee_returns_the_grant_for_a_missing_send_once_when_that_comes() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, send) = buy_in_hamlet(&mut mesh, PRICE);
+        grant_for(&mut mesh, send);
+        mesh.join(LEDGER, GATEWAY);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(settled(&mesh)[..2], [BALANCE - PRICE, BALANCE + PRICE], "{kinds}");
+
+        // A cash-out of that very amount is no retry of the return.
+        let cash_out = Order { to: mesh.town.heads[0].account, ..mesh.order(GATEWAY, PRICE) };
+        mesh.submit(STALL, &cash_out).unwrap();
+        mesh.wait(30);
+        mesh.start_from(STALL, MemoryDisk::default());
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(200);
+        assert!(mesh[STALL].may_sign());
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, STALL)), (BALANCE, 0), "{kinds}");
+    }
+}
+
+#[test]
+fn a_payee_keeps_the_grant_for_a_lost_send_until_its_payer_repays() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, 7);
+        mesh.cut_off(PAYER);
+        grant_for(&mut mesh, lost);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(settled(&mesh)[..2], [BALANCE - 7, BALANCE + PRICE], "{kinds}");
+        mesh.join(GATEWAY, PAYER);
+        mesh.wait(200);
+        assert_eq!(settled(&mesh)[..2], [BALANCE - 7 - PRICE, BALANCE + PRICE], "{kinds}");
+    }
+}

@@ -41,7 +41,7 @@ fn await_agency(mesh: &mut Mesh) {
 fn named(mesh: &mut Mesh, payee: usize, cents: u64) -> NamedOrder {
     let order = mesh.order(payee, cents);
     let series = Series(std::array::from_fn(|at| order.request.0[at]));
-    NamedOrder { name: PaymentName { series, ordinal: 0, approved: 1 }, order }
+    NamedOrder::new(PaymentName { series, ordinal: 0, approved: 1 }, order)
 }
 
 fn mint(mesh: &mut Mesh, cents: u64) {

@@ -146,7 +146,6 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
             Some(Purpose::Waives(loser)) => format!(",,waiver:{}", text(Some(loser))),
             Some(Purpose::Upholds(loser)) => format!(",,ruling:{}", text(Some(loser))),
             Some(Purpose::Refunds(sale)) => format!(",,refund:{}", text(Some(sale))),
-            Some(Purpose::Returns(send)) => format!(",,return:{}", text(Some(send))),
         };
         let [tag, due] = [block.body.tag().map(u32::from), block.body.due()]
             .map(|field| field.map_or(String::new(), |it| it.to_string()));

@@ -72,8 +72,6 @@ pub enum Purpose {
     Waives(BlockId),
     /// It gives back the price of this sale. In all else it is an ordinary payment.
     Refunds(BlockId),
-    /// It gives the agency back what this send has brought since the agency made it good.
-    Returns(BlockId),
     /// Like a discharge it is no payment. The agency rules that this lost send is still owed, whoever has discharged it.
     Upholds(BlockId),
 }

@@ -84,7 +84,6 @@ pub fn sends_with_optional_fields(payer: Address, agency: Address, other: BlockI
         plain().with_due(Some(u32::MAX)),
         plain().with_purpose(Purpose::Refunds(other)),
         plain().with_purpose(Purpose::Refunds(other)).with_tag(Some(7)).with_due(Some(9)),
-        plain().with_purpose(Purpose::Returns(other)),
         Body::waiver(payer, other),
         Body::declaration(payer, Purpose::Discharges(crate::Discharge { loser: other, retry: 1 })),
     ]

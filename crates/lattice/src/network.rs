@@ -31,9 +31,6 @@ pub enum Inadmissible {
     /// A ruling is not the agency's, or pays somebody.
     #[error("a ruling is a cent from the agency to itself")]
     Ruling,
-    /// A return pays somebody else than the agency.
-    #[error("only the agency can be returned what it has made good")]
-    Return,
     /// A repayment has a due date.
     #[error("a repayment is due at once")]
     DueRepayment,
@@ -194,7 +191,6 @@ impl Network {
             Some(Purpose::Waives(loser)) => _ = hash_id(hasher.update(b"w"), &loser),
             Some(Purpose::Refunds(sale)) => _ = hash_id(hasher.update(b"f"), &sale),
             Some(Purpose::Upholds(loser)) => _ = hash_id(hasher.update(b"h"), &loser),
-            Some(Purpose::Returns(send)) => _ = hash_id(hasher.update(b"g"), &send),
         }
         if let Some(tag) = block.body.tag() {
             hasher.update(b"t").update(&tag.to_le_bytes());
@@ -227,13 +223,13 @@ impl Network {
             Body::Mint { purpose: Some(purpose), .. } if !matches!(**purpose, Purpose::Name(_)) => {
                 Err(Inadmissible::MintRepays)
             }
-            Body::Send { to, purpose: Some(purpose), .. } => self.admits_purpose(block, to, **purpose),
+            Body::Send { purpose: Some(purpose), .. } => self.admits_purpose(block, **purpose),
             Body::Close(order) if !order.closes(self, &block.account) => Err(Inadmissible::NotOrdered),
             _ => Ok(()),
         }
     }
 
-    fn admits_purpose(&self, send: &Block, to: &Address, purpose: Purpose) -> Result<(), Inadmissible> {
+    fn admits_purpose(&self, send: &Block, purpose: Purpose) -> Result<(), Inadmissible> {
         let Block { account, body, .. } = send;
         match purpose {
             Purpose::Name(_) if *account != self.agency_address => Err(Inadmissible::NotAgency),
@@ -245,7 +241,6 @@ impl Network {
             Purpose::Waives(loser) if loser.account == *account || *body != Body::waiver(*account, loser) => {
                 Err(Inadmissible::Waiver)
             }
-            Purpose::Returns(_) if *to != self.agency_address => Err(Inadmissible::Return),
             _ => Ok(()),
         }
     }

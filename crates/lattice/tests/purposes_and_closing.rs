@@ -90,7 +90,7 @@ fn a_hash_and_the_stored_bytes_cover_each_optional_field() {
 }
 
 #[test]
-fn a_waiver_a_return_and_a_due_date_are_admitted_only_where_they_mean_something() {
+fn a_waiver_and_a_due_date_are_admitted_only_where_they_mean_something() {
     let town = Town::new(&[50, 50]);
     let (payee, other) = (town.heads[1], town.heads[2]);
     let admits = |body| town.fixture.network.admits(&Block::after(&payee, body));
@@ -102,7 +102,6 @@ fn a_waiver_a_return_and_a_due_date_are_admitted_only_where_they_mean_something(
     ] {
         assert_eq!(admits(bad), Err(Inadmissible::Waiver));
     }
-    assert_eq!(admits(send(other.account, 2).with_purpose(Purpose::Returns(other))), Err(Inadmissible::Return));
     assert_eq!(admits(repayment(other.account, 2, payee).with_due(Some(1))), Err(Inadmissible::DueRepayment));
     let mint = kestrel_lattice::fixture::mint(5).with_purpose(Purpose::Refunds(other));
     assert_eq!(town.fixture.network.admits(&Block::after(&town.heads[0], mint)), Err(Inadmissible::MintRepays));

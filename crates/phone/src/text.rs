@@ -89,6 +89,7 @@ names!(LiabilityKind {
     UnsignedLost => "unsigned-lost",
     Upheld => "upheld",
     InheritedDue => "inherited-short",
+    Return => "return",
 });
 names!(Loss { Owed => "owed", Unpaid => "unpaid", Settled => "settled", Waived => "waived" });
 names!(Stage {

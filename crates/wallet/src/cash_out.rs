@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use kestrel_lattice::debts::is_return;
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref};
 
 use crate::Order;
@@ -122,7 +123,7 @@ impl Redemption {
         let subject = [&self.send.hash.0[..], &tag.to_le_bytes(), &self.ordinal.to_le_bytes()].concat();
         let request = Hash(blake3::derive_key("kestrel 2027 retirement", &subject));
         let order = Order { request, to: retirement_address(network, &self.send.account), amount: self.amount, minute };
-        NamedOrder { name: PaymentName { series: SERIES, ordinal: self.ordinal, approved: tag }, order }
+        NamedOrder::new(PaymentName { series: SERIES, ordinal: self.ordinal, approved: tag }, order)
     }
 }
 
@@ -342,10 +343,14 @@ impl CashBook {
         self.unsettled.push(receive);
     }
 
-    /// What the ledger forwards from a closed account is inherited, and is owed to nobody.
+    /// What the ledger forwards from a closed account is inherited, and is owed to nobody. Nor is a return.
     fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, source: Ref) {
         let (send, Ok(amount)) = (lattice.id(source), Amount::try_from(lattice.moved(receive))) else { return };
-        if lattice.is_past_close(source) || send.account == lattice.network().agency_address() {
+        let agency = lattice.network().agency_address();
+        if lattice.is_past_close(source)
+            || send.account == agency
+            || is_return(lattice.network(), &send.account, &agency, lattice.purpose(source))
+        {
             return;
         }
         let (key, received) =

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use kestrel_lattice::debts::GrantForSend;
 use kestrel_lattice::{
     Acct, Address, Amount, BlockId, BlockStore, Body, Hash, Lattice, LocalBody, Purpose, Ref, Verdict,
 };
@@ -15,6 +16,9 @@ use kestrel_lattice::{
 use crate::name_key::{NameKey, PROGRAMME};
 use crate::succession::{OrderedClosings, Succession};
 use crate::{Order, Owner};
+
+/// The first byte of the series that stands for a [`GrantForSend`], which has no name on the chain.
+const FOR_SEND: u8 = 5;
 
 /// The payments that belong together, such as the grants of one programme.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,15 @@ pub struct PaymentName {
     pub ordinal: u32,
     /// How many payments in all a person had approved for that payee. An interrupted run may go on up to that number.
     pub approved: u32,
+}
+
+impl PaymentName {
+    /// What the index calls a grant for this send. So a payee gets one such grant, and a fork has it signed again.
+    pub fn for_send(send: &BlockId) -> Self {
+        let mut series = Series([FOR_SEND; _]);
+        series.0[1..].copy_from_slice(&send.hash.0[..23]);
+        Self { series, ordinal: 0, approved: 1 }
+    }
 }
 
 impl From<PaymentName> for Hash {
@@ -52,6 +65,20 @@ pub struct NamedOrder {
     pub name: PaymentName,
     /// The rest of it.
     pub order: Order,
+    /// What it makes good, if it is a grant for a send. Its name is then [`PaymentName::for_send`].
+    pub for_send: Option<GrantForSend>,
+}
+
+impl NamedOrder {
+    /// One that carries its name.
+    pub fn new(name: PaymentName, order: Order) -> Self {
+        Self { name, order, for_send: None }
+    }
+
+    /// A grant for a send.
+    pub fn for_send(grant: GrantForSend, order: Order) -> Self {
+        Self { name: PaymentName::for_send(&grant.send), order, for_send: Some(grant) }
+    }
 }
 
 /// What the winning chain has of one series.
@@ -111,6 +138,8 @@ pub struct AgencyPayment {
     pub minute: Option<u32>,
     /// An ordinary payment has none.
     pub name: Option<PaymentName>,
+    /// See [`NamedOrder::for_send`].
+    pub for_send: Option<GrantForSend>,
 }
 
 impl AgencyPayment {
@@ -127,11 +156,13 @@ impl AgencyPayment {
             LocalBody::Mint { amount, .. } => (fields.account, amount, None),
             _ => return None,
         };
-        let name = match lattice.purpose(at) {
+        let purpose = lattice.purpose(at);
+        let for_send = GrantForSend::of(minute.unwrap_or(0), purpose);
+        let name = match purpose {
             Some(Purpose::Name(name)) => Some(name.into()),
-            _ => None,
+            _ => for_send.map(|grant| PaymentName::for_send(&grant.send)),
         };
-        Some(Self { at, seq: fields.seq, to, amount, minute, name })
+        Some(Self { at, seq: fields.seq, to, amount, minute, name, for_send })
     }
 }
 
@@ -145,6 +176,9 @@ impl NameIndex {
     /// An order's send, or its mint, which is remembered and saved as a payment from the agency to itself would be.
     pub fn body(&self, lattice: &Lattice<impl BlockStore>, named: &NamedOrder) -> Body {
         let Order { to, amount, minute, .. } = named.order;
+        if let Some(grant) = named.for_send {
+            return grant.body(to, amount, minute);
+        }
         let is_mint = to == lattice.network().agency_address();
         let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute) };
         body.with_purpose(Purpose::Name(self.name_on_chain(lattice, named)))
@@ -208,14 +242,19 @@ impl NameIndex {
     /// The order that signs the next lost payment again.
     pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>, closings: &OrderedClosings) -> Option<NamedOrder> {
         while let Some(&(at, fork_seq)) = self.lost.front() {
-            if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = self.payment(lattice, at)
+            if let Some(AgencyPayment { to, amount, minute, name: Some(name), for_send, .. }) =
+                self.payment(lattice, at)
                 && self.find(to, &name).is_none()
                 && !self.has_paid_succession(lattice, closings, (name.series, to), fork_seq)
             {
                 let unpaid = self.unpaid_amounts(lattice, name.series, to);
                 let amount = unpaid.first().copied().filter(|_| !unpaid.contains(&amount)).unwrap_or(amount);
                 let (to, minute) = (lattice.address(to), minute.unwrap_or(0));
-                return Some(NamedOrder { name, order: Order { request: repeat_key(&name, &to), to, amount, minute } });
+                return Some(NamedOrder {
+                    name,
+                    order: Order { request: repeat_key(&name, &to), to, amount, minute },
+                    for_send,
+                });
             }
             self.lost.pop_front();
         }
@@ -343,15 +382,29 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
         payments.filter_map(|((_, ordinal), at)| Some((*ordinal, self.index.payment(self.lattice, *at)?))).collect()
     }
 
+    /// The winning payments of a series to one payee that an earlier version signed, with their name in the clear.
+    pub fn payments_in_clear(&self, series: &Series, to: &Address) -> Vec<AgencyPayment> {
+        let mut payments = Vec::from_iter(self.payments(series, to).into_values());
+        payments.retain(
+            |payment| matches!(self.lattice.purpose(payment.at), Some(Purpose::Name(name)) if name.0[0] == PROGRAMME),
+        );
+        payments
+    }
+
     /// The payees of a series' winning payments.
     pub fn payees(&self, series: &Series) -> impl Iterator<Item = Address> {
         let payments = self.index.series.get(series).into_iter().flat_map(|series| series.payments.keys());
         payments.map(|(payee, _)| self.lattice.address(*payee))
     }
 
-    /// Every series on the winning chain.
+    /// Every series on the winning chain. Grants for sends are in none.
     pub fn totals(&self) -> BTreeMap<Series, SeriesTotal> {
-        self.index.series.iter().map(|(series, index)| (*series, index.total)).collect()
+        self.index
+            .series
+            .iter()
+            .filter(|(series, _)| series.0[0] != FOR_SEND)
+            .map(|(series, index)| (*series, index.total))
+            .collect()
     }
 
     /// The payments to a payee from before the agency first named one.

@@ -190,9 +190,8 @@ impl Orders {
     pub fn maybe_paid(&mut self, view: &dyn View, head: BlockId, order: &Order) -> Option<BlockId> {
         self.search(view, head);
         let price = (order.to, order.amount);
-        let is_match = |id: &BlockId| {
-            !self.has_key(id) && view.payment(id).is_some_and(|lost| !lost.is_discharge && price_of(&lost) == price)
-        };
+        let is_match =
+            |id: &BlockId| !self.has_key(id) && view.payment(id).is_some_and(|lost| price_of(&lost) == Some(price));
         self.forgotten.get(&price).copied().or_else(|| view.lost_sends().into_iter().rfind(is_match))
     }
 
@@ -209,13 +208,10 @@ impl Orders {
             }
         };
         for (id, to, amount) in view.payments_from(from) {
-            if self.has_key(&id) {
-                continue;
-            }
-            match view.payment(&id) {
-                // No client has ordered it.
-                Some(payment) if payment.is_discharge => {}
-                payment => _ = self.forgotten.insert(payment.as_ref().map_or((to, amount), price_of), id),
+            if !self.has_key(&id)
+                && let Some(price) = view.payment(&id).as_ref().map_or(Some((to, amount)), price_of)
+            {
+                self.forgotten.insert(price, id);
             }
         }
         self.searched_to = Some(head);
@@ -263,6 +259,12 @@ impl Orders {
 }
 
 /// All that a retry shares with a payment. A debt may be repaid in parts, so a repayment counts by its face amount.
-fn price_of(payment: &Payment) -> (Address, Amount) {
-    (payment.payee, payment.repays.map_or(payment.amount, |repays| repays.face))
+/// No client has ordered a declaration, or a return, which names a send of its own payee's.
+fn price_of(payment: &Payment) -> Option<(Address, Amount)> {
+    match payment.repays {
+        _ if payment.is_discharge => None,
+        Some(repays) if repays.send.account == payment.payee => None,
+        Some(repays) => Some((payment.payee, repays.face)),
+        None => Some((payment.payee, payment.amount)),
+    }
 }

@@ -63,7 +63,7 @@ pub use self::grants_file::{GrantScale, Place};
 pub use self::households::{Doubtful, Household, Replacement, Status, Tally};
 pub use self::jobs::{JobOrder, JobReport, JobState};
 pub use self::kiosks::Kiosk;
-pub use self::overpayments::GrantForSend;
+pub use self::overpayments::EarlierGrant;
 pub use self::proposals::{Call, LogLine, Proposal};
 pub use self::records::Imported;
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};

@@ -1,7 +1,12 @@
-//! Grants that made a missing send good. If that send arrives after all, its payee has been overpaid.
+//! The grants by which earlier versions made missing sends good. They name no send, so no wallet returns one by itself.
+//!
+//! Those versions had a person take such a grant off a later payment, and did not always record that she had. So she says
+//! once more, for each that has no decision, whether it is to be asked back.
 
-use kestrel_lattice::{Address, BlockId};
-use kestrel_wallet::names::Series;
+use kestrel_lattice::debts::GrantForSend;
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash};
+use kestrel_wallet::Order;
+use kestrel_wallet::names::{AgencyRecord, NamedOrder, PaymentName, Series};
 use rusqlite::params;
 
 use super::{Books, Error, Result};
@@ -11,7 +16,7 @@ type RowForSend = ([u8; 24], [u8; 32], String, u64);
 
 /// A row of a round whose reference is a send.
 #[derive(Debug, Clone, Copy)]
-pub struct GrantForSend {
+pub struct EarlierGrant {
     /// Its programme.
     pub series: Series,
     /// Whom it pays.
@@ -22,9 +27,28 @@ pub struct GrantForSend {
     pub cents: u64,
 }
 
+impl EarlierGrant {
+    /// Whether an earlier version paid it, and no block ties it to its send. A round is recorded before it is signed.
+    pub fn is_untied(&self, record: &AgencyRecord<impl BlockStore>) -> bool {
+        record.find(&PaymentName::for_send(&self.send), &self.payee).is_none()
+            && record.payments_in_clear(&self.series, &self.payee).iter().any(|it| it.amount.cents() == self.cents)
+    }
+
+    /// A grant of a cent for the same send, whose face has this one's cents too. The payee's wallet then returns both.
+    pub fn tying_order(&self, minute: u32) -> Option<NamedOrder> {
+        let (amount, face) = (Amount::try_from(1).ok()?, Amount::try_from(self.cents.checked_add(1)?).ok()?);
+        let request =
+            Hash(blake3::derive_key("kestrel 2027 earlier grant tied", &[self.send.hash.0, self.payee.0].concat()));
+        Some(NamedOrder::for_send(
+            GrantForSend { send: self.send, face },
+            Order { request, to: self.payee, amount, minute },
+        ))
+    }
+}
+
 impl Books {
     /// Those that were due or paid, and about which nobody has decided since.
-    pub fn grants_for_sends(&self) -> Result<Vec<GrantForSend>> {
+    pub fn grants_for_sends(&self) -> Result<Vec<EarlierGrant>> {
         let mut is_decided =
             self.db.prepare("SELECT 1 FROM decided_overpayments WHERE address = ? AND reference = ?")?;
         let mut grants = Vec::new();
@@ -32,7 +56,7 @@ impl Books {
             if let Ok(send) = reference.parse::<BlockId>()
                 && !is_decided.exists(params![payee, send.to_string()])?
             {
-                grants.push(GrantForSend { series: Series(series), payee: Address(payee), send, cents });
+                grants.push(EarlierGrant { series: Series(series), payee: Address(payee), send, cents });
             }
         }
         Ok(grants)
@@ -60,9 +84,9 @@ impl Books {
         Ok(rows)
     }
 
-    /// Records that a person who was told of these has decided what their payees get.
-    pub fn decide_overpayments(&self, grants: &[GrantForSend]) -> Result<()> {
-        for GrantForSend { payee, send, .. } in grants {
+    /// Records that a person who was told of these has found them settled.
+    pub fn decide_overpayments(&self, grants: &[EarlierGrant]) -> Result<()> {
+        for EarlierGrant { payee, send, .. } in grants {
             self.db.execute(
                 "INSERT OR IGNORE INTO decided_overpayments VALUES (?, ?)",
                 params![payee.0, send.to_string()],

@@ -81,12 +81,6 @@ pub enum Fault {
         "held back, since this programme has paid households that the books have lost, and this may be one of them on another account: read every kiosk's latest list again"
     )]
     LostRecords,
-    /// Its payee has had so many cents as grants for missing sends, which have arrived since.
-    #[error(
-        "held back, since that account had a grant of {} for a missing send, which has arrived since: take that off, unless it has been taken off before",
-        crate::spreadsheet::amount(*.0)
-    )]
-    Overpaid(u64),
     /// Its payee's line of heirs ends at the agency.
     #[error("held back, since that account or its heir is closed to the agency, so the grant would come straight back")]
     ClosedToAgency,
@@ -121,12 +115,15 @@ pub enum Fault {
     Rejected,
     /// It was signed, and the agency turned out not to have the money.
     #[error(
-        "it was paid, but from money that the agency had received and that was then rejected: pay what is missing as a grant with a new reference"
+        "it was paid, but from money that the agency had received and that was then rejected: pay what is missing as a grant whose reference is that payment's id"
     )]
     Unfunded,
     /// Its reference is a send that has arrived. If that was rejected, its payer owes the money.
     #[error("that send has arrived, so anything that it lacks is its payer's debt: see `kestrel compensate`")]
     SendArrived,
+    /// Its reference is a short grant, and it would pay more than that lacks, or somebody else.
+    #[error("that grant was to another account, lacks less than this, or is not final yet")]
+    NotLacking,
 }
 
 impl Fault {
@@ -161,7 +158,6 @@ impl Fault {
             Self::VoidVoucher => "void-voucher",
             Self::DoubtfulHousehold => "doubtful-household",
             Self::LostRecords => "lost-records",
-            Self::Overpaid(_) => "overpaid",
             Self::ClosedToAgency => "closed-to-agency",
             Self::Stopped(stop) => stop.code(),
             Self::PaidByKiosk(_) => "paid-by-kiosk",
@@ -173,6 +169,7 @@ impl Fault {
             Self::Rejected => "rejected",
             Self::Unfunded => "unfunded",
             Self::SendArrived => "send-arrived",
+            Self::NotLacking => "not-lacking",
         }
     }
 }

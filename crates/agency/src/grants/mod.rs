@@ -18,6 +18,7 @@ mod columns;
 mod currency;
 mod fault;
 mod file;
+mod for_sends;
 mod kiosk_payments;
 mod names;
 mod repeats;

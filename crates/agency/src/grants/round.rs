@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
+use kestrel_lattice::debts::GrantForSend;
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
-use super::{Concern, Fault, Grant, KioskPayments, Median, Name, Repeated};
+use super::{Concern, Fault, Grant, KioskPayments, Median, Name, Repeated, for_sends};
 
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
@@ -36,8 +37,6 @@ pub struct Round {
     pub is_screened: bool,
     /// See [`crate::books::Books::twins`].
     pub twins: BTreeMap<Address, Vec<Address>>,
-    /// By account, the cents of its grants for missing sends that have arrived since.
-    pub overpaid: BTreeMap<Address, u64>,
     /// See [`crate::books::Books::have_lost_any`].
     pub has_lost_records: bool,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
@@ -90,6 +89,7 @@ impl Round {
         let Some(to) = rows.first().map(|row| row.to) else { return Vec::new() };
         let payments = record.payments(&self.programme.series(), &to);
         let mut matching = Matching { unmatched: payments.clone(), ..Matching::default() };
+        let rows = matching.by_send(record, rows);
         matching.by_reference(record, self.programme.series(), rows);
         // A confirmed row that has been paid must find its payment before a row that is still held back takes it.
         matching.unpaid.sort_by_key(|row| (!self.confirmed.contains(row.line), row.amount));
@@ -104,27 +104,38 @@ impl Round {
         let has_void_voucher = record.lattice.enrolled(&to).is_some_and(|payee| record.lattice.has_void_voucher(payee));
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
-            let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
+            if let Some(fault) = for_sends::fault_of(record, row) {
+                outcomes.push((row, Outcome::Fault(fault)));
+                continue;
+            }
             let mut holds = programmes_holds.clone();
             holds.extend(self.possible_grant_for_send(record, row).filter(|hold| !programmes_holds.contains(hold)));
             holds.extend(&accounts_holds);
             holds.extend(self.holds_on_row(record, row));
             match holds.first() {
-                _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
                 _ if self.held_back.contains_key(&to) => outcomes.push((row, Outcome::Fault(self.held_back[&to]))),
                 Some(_) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::HeldBack(holds))),
-                _ => due.push(row),
+                _ => match row.keys.send {
+                    Some(send) => {
+                        let grant = GrantForSend { send, face: row.amount };
+                        outcomes.push((row, Outcome::Due(NamedOrder::for_send(grant, self.order(row)))));
+                    }
+                    None => due.push(row),
+                },
             }
         }
         let approved = (payments.len() + due.len()) as u32 | if self.is_screened { SCREENED } else { 0 };
         for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
             let name = PaymentName { series: self.programme.series(), ordinal, approved };
-            let order = Order { request: row.keys.current, to, amount: row.amount, minute: self.minute };
-            outcomes.push((row, Outcome::Due(NamedOrder { name, order })));
+            outcomes.push((row, Outcome::Due(NamedOrder::new(name, self.order(row)))));
         }
         outcomes
+    }
+
+    fn order(&self, row: &Grant) -> Order {
+        Order { request: row.keys.current, to: row.to, amount: row.amount, minute: self.minute }
     }
 
     /// Whether the chain shows that this programme has relied on the register.
@@ -165,7 +176,6 @@ impl Round {
         if last_heir.is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address()) {
             holds.push(Fault::ClosedToAgency);
         }
-        holds.extend(self.overpaid.get(to).copied().map(Fault::Overpaid));
         holds.extend(self.stopped.of(lattice, to).map(Fault::Stopped));
         let by_kiosks = self.paid_by_kiosks(lattice, to);
         if !by_kiosks.is_empty() {
@@ -174,14 +184,16 @@ impl Round {
         holds
     }
 
-    /// Only the wallet log says which send a grant made good. So once that is lost, any programme's payment may be the one.
+    /// Another account of the payee's may have had it. And only the wallet log says which send an earlier version's grant made
+    /// good, so once that is lost, any of those may be the one.
     fn possible_grant_for_send(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Option<Fault> {
-        let send = row.keys.send?.to_string();
+        let send = row.keys.send?;
         let (all_series, mut paid) = (record.totals(), Vec::new());
         for payee in Succession::of(record.lattice, &self.closings, &row.to).others.iter().chain([&row.to]) {
-            let named = all_series.keys().flat_map(|series| record.payments(series, payee).into_values());
+            let named = all_series.keys().flat_map(|series| record.payments_in_clear(series, payee));
             paid.extend(named.chain(record.unnamed_payments(payee)).filter(|payment| !record.knows_request(payment)));
-            paid.extend(record.signed_for(&self.programme.keys(payee, &send).current));
+            let in_log = || record.signed_for(&self.programme.keys(payee, &send.to_string()).current);
+            paid.extend(record.find(&PaymentName::for_send(&send), payee).or_else(in_log));
         }
         if paid.is_empty() { None } else { Some(Fault::PaidBefore(total_cents(&paid))) }
     }
@@ -285,7 +297,21 @@ struct Matching<'a> {
 }
 
 impl<'a> Matching<'a> {
-    fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, series: Series, rows: &'a [Grant]) {
+    /// Pairs the rows whose sends the chain shows to be made good, and returns the others.
+    fn by_send(&mut self, record: &AgencyRecord<impl BlockStore>, rows: &'a [Grant]) -> Vec<&'a Grant> {
+        let mut others = Vec::new();
+        for row in rows {
+            match for_sends::payment_of(record, row) {
+                Some(payment) if payment.for_send.is_some_and(|grant| grant.face == payment.amount) => {
+                    self.pair(record, row, Some(payment))
+                }
+                _ => others.push(row),
+            }
+        }
+        others
+    }
+
+    fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, series: Series, rows: Vec<&'a Grant>) {
         let mut displaced = Vec::new();
         for row in rows {
             let signed = row.keys.all().find_map(|key| record.signed_for(key));

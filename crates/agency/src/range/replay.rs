@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use kestrel_lattice::debts::is_return;
 use kestrel_lattice::{
     Address, Amount, Block, BlockId, Body, Checkpoint, Hash, LateCredit, Network, Outcome, Posting, Purpose,
 };
@@ -86,7 +87,7 @@ impl Replay<'_> {
                             *unmoved = unmoved.saturating_add(amount.cents() - moved);
                         }
                     }
-                    None => self.deliver(id, *to, moved)?,
+                    None => self.deliver(id, *to, moved, block.body.purpose())?,
                 }
                 -(moved as i64)
             }
@@ -132,11 +133,12 @@ impl Replay<'_> {
     }
 
     /// Gives them to a payee who has claimed them already, or else leaves them unclaimed.
-    fn deliver(&mut self, send: BlockId, to: Address, moved: u64) -> Result<(), Finding> {
+    fn deliver(&mut self, send: BlockId, to: Address, moved: u64, purpose: Option<Purpose>) -> Result<(), Finding> {
         if moved == 0 {
             return Ok(());
         }
-        if to == self.network.agency_address() && send.account != to && !self.state.heirs.contains_key(&send.account) {
+        let is_cash_out = to == self.network.agency_address() && !is_return(self.network, &send.account, &to, purpose);
+        if is_cash_out && send.account != to && !self.state.heirs.contains_key(&send.account) {
             let key = (retirement_address(self.network, &send.account), send.seq);
             self.state.handed_in.insert(key, (send, moved));
         }

@@ -482,11 +482,13 @@ fn her_own_lost_send_is_fetched_from_the_gateway_if_the_nearest_node_lacks_it() 
     mesh.within(300, |mesh| mesh.verdict(owner, &loser) == Some(Verdict::Lost));
 }
 
-/// An expected failure: the new grant does not name the short one, and so looks like that of any later round.
 #[test]
-#[should_panic(expected = "she has had the whole grant")]
 fn a_short_grant_is_no_loss_once_the_rest_is_granted() {
-    let mut mesh = Mesh::new("LGll");
+    ["LGll", "LGFF"].into_iter().for_each(top_up_a_short_grant);
+}
+
+fn top_up_a_short_grant(kinds: &str) {
+    let mut mesh = Mesh::new(kinds);
     let grant = |mesh: &mut Mesh, name: u8, cents: u64| {
         let (to, purpose) = (mesh.address(STALL), Some(Box::new(Purpose::Name(Hash([name; 32])))));
         mesh.town.sign(
@@ -511,7 +513,8 @@ fn a_short_grant_is_no_loss_once_the_rest_is_granted() {
     assert_eq!(lost(&mut mesh), Some(150));
 
     mesh.town.sign(0, Body::Mint { amount: 150.try_into().unwrap(), purpose: None });
-    grant(&mut mesh, 2, 150);
+    let rest = kestrel_lattice::debts::GrantForSend { send: short, face: 150.try_into().unwrap() };
+    mesh.town.sign(0, rest.body(mesh.address(STALL), rest.face, MINUTE));
     mesh.publish_to(LEDGER);
     mesh.within(120, |mesh| mesh.balance(STALL) == BALANCE + reserve);
     mesh.wait(120);

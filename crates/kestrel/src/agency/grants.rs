@@ -96,7 +96,6 @@ fn advice(plan: &Value) -> String {
         ),
         ("paid-other-account", ". To pay both a closed account and its heir, add --confirm with the line"),
         ("paid-twin", ". If that account really is another household's, add --confirm with the line"),
-        ("overpaid", ". Once an overpaid account's row has the right amount, add --confirm with its line"),
         ("paid-by-kiosk", ". If a kiosk's payment was not for this programme, add --confirm with the line"),
         ("unusual-amount", ". If an unusual amount is right, add --confirm with its line"),
         ("repeat", ". If this really is a new round, add --even-if-repeated"),

@@ -6,6 +6,7 @@ mod compensate;
 mod export;
 mod founding;
 mod grants;
+mod overpayments;
 mod programmes;
 mod ranges;
 mod write_off;
@@ -71,6 +72,8 @@ pub enum Command {
     Closings(Node),
     /// Review the losses from before an upgrade, which nobody repays unless you say so
     WriteOff(write_off::Args),
+    /// Decide about the grants that an earlier version made for missing sends
+    Overpayments(overpayments::Args),
     /// Copy the postings, the losses and their evidence out of a running ledger or gateway
     Export(export::Export),
     /// Check an export against the network's public keys alone
@@ -98,6 +101,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Grants(args) => grants::run(&args),
         Command::Close(args) => closing::close(&args),
         Command::WriteOff(args) => write_off::run(&args),
+        Command::Overpayments(args) => overpayments::run(&args),
         Command::Closings(node) => closing::list_closings(&node.api()?),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),

@@ -260,6 +260,9 @@ fn the_description_of_the_console_is_true() {
     assert_eq!(api.get("write-off", 200)["losses"], json!([]));
     assert_eq!(api.post("write-off", json!({ "still_owed": ["x=1.50"] }), 422)["code"], "not-written-off");
     api.post("write-off", json!({ "still_owed": [] }), 200);
+    assert_eq!(api.get("overpayments", 200)["grants"], json!([]));
+    api.post("overpayments", json!({ "settled": ["x"] }), 422);
+    api.post("overpayments", json!({ "ask_back": [] }), 200);
     assert_eq!(api.post("compensation/check", json!({ "budget": 5 }), 200)["budget"], 5);
     assert_eq!(api.post("compensation", json!({}), 200)["payments"], 0);
     let heir = town.run("key address --key net/keys/2.key");

@@ -29,7 +29,7 @@ impl<S: BlockStore> Debts<'_, S> {
     pub fn paid_by_agency(&self, account: Acct) -> Vec<Debt> {
         let winners = self.lattice.agency_payments_for(account).filter(|at| self.lattice.is_winner(*at));
         let mut paid = Vec::new();
-        for repayment in winners.filter_map(|at| self.send(at)) {
+        for repayment in winners.filter_map(|at| self.send(at)).filter(|send| !send.is_grant_for_send) {
             if let Some(named) = self.named_by(&repayment).filter(|named| named.account == account) {
                 paid.push(named.debt(repayment.amount.cents()));
             } else if repayment.reimbursement().is_some() {

@@ -31,6 +31,8 @@ pub(super) struct Book {
     pub payable_below: u32,
     /// By rejected send and by signer, the cents in the repayments of the account and its heirs.
     repaid: BTreeMap<(Ref, Acct), u64>,
+    /// The part of those that is in the agency's grants for each send.
+    granted: BTreeMap<Ref, u64>,
     /// Its stand-ins and its heirs' repayments that have moved too little, with what is still owed for each.
     bounced: BTreeMap<Price, Vec<(RepaymentChain, u64)>>,
     /// See [`Debts::excused`].
@@ -73,6 +75,10 @@ impl Book {
 
     pub fn repaid(&self, send: Ref) -> u64 {
         total(self.repaid.range((send, Acct(0))..=(send, Acct(u32::MAX))).map(|(_, cents)| *cents))
+    }
+
+    pub fn granted(&self, send: Ref) -> u64 {
+        self.granted.get(&send).copied().unwrap_or(0)
     }
 
     pub fn repaid_by(&self, signer: Acct, send: Ref) -> u64 {
@@ -145,10 +151,17 @@ impl<S: BlockStore> Debts<'_, S> {
     /// `sends` are the account's winners, and then its heirs' repayments.
     fn add_repayments(&self, book: &mut Book, sends: &[Send]) {
         for send in sends {
-            if let Some(named) = self.named_by(send).filter(|named| named.price() == send.price()) {
-                let cents = book.repaid.entry((named.at, send.account)).or_default();
-                *cents = cents.saturating_add(send.amount.cents());
+            let Some(named) = self.named_by(send) else { continue };
+            let mut amount = send.amount;
+            if self.covers(send, &named) {
+                amount = send.face();
+                let granted = book.granted.entry(named.at).or_default();
+                *granted = granted.saturating_add(amount.cents());
+            } else if send.is_grant_for_send || named.price() != send.price() {
+                continue;
             }
+            let cents = book.repaid.entry((named.at, send.account)).or_default();
+            *cents = cents.saturating_add(amount.cents());
         }
     }
 

@@ -14,6 +14,7 @@
 //! | `early_top_ups` | what is topped up while the lien may yet take it |
 //! | `heirs` | what an heir owes for a closed account |
 //! | `agency` | what the agency has paid for other accounts |
+//! | `returns` | what a payee gives back of the agency's grant for a send |
 //! | `write_off` | which rejections are from before the network had debts |
 //! | `set_aside` | how much of those an earlier version left unpaid |
 
@@ -25,6 +26,7 @@ mod early_top_ups;
 mod excuses;
 mod heirs;
 pub mod lost;
+mod returns;
 mod sends;
 mod set_aside;
 mod write_off;
@@ -36,6 +38,7 @@ use std::rc::Rc;
 use book::Book;
 pub use earlier_grants::earlier_grants;
 pub use heirs::MOST_HEIRS;
+pub use returns::{GrantForSend, is_return};
 pub(crate) use sends::debtor_prefix;
 pub use sends::{DEEPEST_REPAYMENT, forfeit_name, is_forfeit_payout, reimbursement_name};
 use serde::{Deserialize, Serialize};
@@ -107,6 +110,8 @@ pub enum LiabilityKind {
     Upheld,
     /// On a light wallet, the due part of an inherited debt. It has no proof of that either, so she is in arrears until she pays it.
     InheritedDue,
+    /// The agency's grant for a missing send, which has brought her money since. An heir's is optional beyond what she inherited.
+    Return,
 }
 
 /// The agency's payments for one account, by purpose and payee.
@@ -337,6 +342,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
                 add(kind, debt, due_of(&debt));
             }
         }
+        liabilities.extend(self.returns(account));
         liabilities
     }
 

@@ -1,7 +1,7 @@
 //! Sends as debts see them: what each lacks, and which other send it makes good.
 
 use super::lost::Sent;
-use super::{Debt, Debts};
+use super::{Debt, Debts, GrantForSend, is_return};
 use crate::{Acct, Amount, BlockId, BlockStore, Hash, LocalBody, Network, Purpose, Ref, Verdict};
 
 /// The name of every payout of a forfeit starts with these bytes, and goes on with the payer's address prefix.
@@ -20,6 +20,9 @@ pub(super) struct Send {
     pub to: Acct,
     pub amount: Amount,
     pub purpose: Option<Purpose>,
+    /// See [`super::returns`] for both.
+    pub is_grant_for_send: bool,
+    pub is_return: bool,
 }
 
 /// What a send must share with one that it names, in order to make that good.
@@ -59,7 +62,7 @@ pub(crate) fn debtor_prefix(purpose: &Purpose) -> Option<u64> {
     match purpose {
         Purpose::Repays { send, .. } => Some(send.account.prefix()),
         Purpose::Discharges(_) | Purpose::Waives(_) | Purpose::Upholds(_) => None,
-        Purpose::Refunds(_) | Purpose::Returns(_) => None,
+        Purpose::Refunds(_) => None,
         Purpose::Name(name) => {
             let rest = name.0.strip_prefix(&FORFEIT_TAG).or(name.0.strip_prefix(&REIMBURSEMENT_TAG))?;
             Some(u64::from_be_bytes(*rest.first_chunk()?))
@@ -99,7 +102,7 @@ impl Send {
         Debt { send: self.at, to: self.to, face: self.face(), cents }
     }
 
-    fn face(&self) -> Amount {
+    pub fn face(&self) -> Amount {
         if let Some(Purpose::Repays { face, .. }) = self.purpose { face } else { self.amount }
     }
 }
@@ -109,11 +112,19 @@ impl<S: BlockStore> Debts<'_, S> {
     pub(super) fn send(&self, at: Ref) -> Option<Send> {
         self.reads.set(self.reads.get() + 1);
         let fields = self.lattice.fields(at);
-        let LocalBody::Send { to, amount, .. } = fields.body else { return None };
+        let LocalBody::Send { to, amount, minute } = fields.body else { return None };
         if !self.sees(at) {
             return None;
         }
-        Some(Send { at, account: fields.account, seq: fields.seq, to, amount, purpose: self.lattice.purpose(at) })
+        let (lattice, purpose) = (self.lattice, self.lattice.purpose(at));
+        let (account, seq) = (fields.account, fields.seq);
+        let mut send = Send { at, account, seq, to, amount, purpose, is_grant_for_send: false, is_return: false };
+        if send.repays().is_some() {
+            let (network, payer) = (lattice.network(), lattice.address(account));
+            send.is_grant_for_send = payer == network.agency_address() && GrantForSend::of(minute, purpose).is_some();
+            send.is_return = is_return(network, &payer, &lattice.address(to), purpose);
+        }
+        Some(send)
     }
 
     pub(super) fn with_ids(&self, send: &Send) -> Sent {
@@ -170,9 +181,10 @@ impl<S: BlockStore> Debts<'_, S> {
         if self.is_settled { self.lattice.forfeited_for_good(send.at) } else { self.lattice.forfeited(send.at) }
     }
 
-    /// A send's amount, less what it has moved and forfeited, and less what is written off. A send to its own account lacks nothing.
+    /// A send's amount, less what it has moved and forfeited, and less what is written off. A send to its own account lacks
+    /// nothing, nor does a return.
     pub(super) fn lacks(&self, send: &Send) -> u64 {
-        if send.to == send.account || self.lattice.status(send.at).verdict == Verdict::Applied {
+        if send.to == send.account || send.is_return || self.lattice.status(send.at).verdict == Verdict::Applied {
             return 0;
         }
         let write_off = self.lattice.write_off();
@@ -188,6 +200,9 @@ impl<S: BlockStore> Debts<'_, S> {
     /// Whether a winner, which heads this chain, is a repayment or a retry of `failed`, or pays out its forfeit.
     pub(super) fn makes_good(&self, RepaymentChain(chain): &RepaymentChain, failed: &Send) -> bool {
         let winner = &chain[0];
+        if winner.is_grant_for_send {
+            return self.covers(winner, failed);
+        }
         if winner.price() != failed.price() {
             let name = || forfeit_name(self.lattice.network(), &self.lattice.id(failed.at));
             return winner.is_forfeit_payout() && winner.purpose == Some(Purpose::Name(name()));

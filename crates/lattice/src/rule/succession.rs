@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Lattice;
-use crate::debts::{WriteOff, debtor_prefix};
+use crate::debts::{GrantForSend, WriteOff, debtor_prefix, is_return};
 use crate::{Acct, Address, BlockStore, LocalBody, Record, Ref};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(super) struct Succession {
     agency_payments: BTreeSet<(u64, Ref)>,
     /// By the address prefix of a lost send's payer, what others have declared of it, each after its signer and sequence number.
     declarations: BTreeMap<u64, BTreeSet<(Acct, u32, Ref)>>,
+    /// The agency's grants for sends, each after its payee, and the returns of those, each after its payer.
+    grants_and_returns: BTreeSet<(Acct, Ref)>,
     /// The accounts whose `open` was anchored after their registrar's `close`, or beyond its quota.
     void_vouchers: BTreeSet<Acct>,
     beyond_quota: BTreeSet<Acct>,
@@ -150,7 +152,28 @@ impl<S: BlockStore> Lattice<S> {
         self.liens.keys().chain(&self.unanchored).copied()
     }
 
+    /// The agency's [grants for sends](crate::debts::GrantForSend) to an account, and that account's returns, winning or not.
+    pub(crate) fn grants_and_returns(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.succession.grants_and_returns.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)
+    }
+
+    fn index_grant_or_return(&mut self, at: Ref, record: &Record) {
+        let LocalBody::Send { to, minute, .. } = record.body else { return };
+        let agency = self.succession.agency;
+        if agency == Some(record.account) {
+            if GrantForSend::of(minute, self.purpose(at)).is_some() {
+                self.succession.grants_and_returns.insert((to, at));
+            }
+        } else if agency.is_none_or(|agency| agency == to)
+            && let Some(purpose) = self.purpose(at)
+            && is_return(self.network(), &self.address(record.account), &self.address(to), Some(purpose))
+        {
+            self.succession.grants_and_returns.insert((record.account, at));
+        }
+    }
+
     pub(super) fn index_succession(&mut self, at: Ref, record: &Record) {
+        self.index_grant_or_return(at, record);
         if let LocalBody::Close { heir } = record.body {
             self.succession.closes.insert((heir, record.account));
         } else if self.succession.agency == Some(record.account)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use kestrel_lattice::debts::{Debt, Debts, forfeit_name};
+use kestrel_lattice::debts::{Debt, Debts, Liability, forfeit_name};
 use kestrel_lattice::fixture::{Fixture, mint};
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Discharge, Hash, Lattice, MemoryStore, Purpose};
 
@@ -41,7 +41,7 @@ impl Economy {
         let [account, prev, kind, to, cents, source, ref purpose @ ..] = *words else { panic!("{words:?}") };
         let amount = |cents: &str| cents.parse::<u64>().unwrap().try_into().unwrap();
         let purpose = match *purpose {
-            ["repays", send, face] => Some(Purpose::Repays { send: self.id(send), face: amount(face) }),
+            ["repays" | "grants", send, face] => Some(Purpose::Repays { send: self.id(send), face: amount(face) }),
             ["forfeit", send] => Some(Purpose::Name(forfeit_name(&self.fixture.network.clone(), &self.id(send)))),
             ["name", name] => Some(Purpose::Name(hash(name))),
             _ => None,
@@ -61,9 +61,10 @@ impl Economy {
             "send" => Body::Send {
                 to: self.open(to).account,
                 amount: amount(cents),
-                minute: self.blocks.len() as u32,
+                minute: if words[6] == "repays" { 0 } else { self.blocks.len() as u32 },
                 purpose: purpose.map(Box::new),
-                tag: None,
+                // Blocks that differ in the model must not become one.
+                tag: Some(self.blocks.len() as u16),
                 due: None,
             },
             "receive" => Body::Receive { source: self.id(source) },
@@ -113,6 +114,16 @@ impl Economy {
             "inherited" => listed(debts.inherited(account)),
             "stuck" => listed(debts.stuck(account)),
             "early_top_ups" => listed(debts.early_top_ups(account)),
+            "returns" => {
+                let returns = debts.returns(account).into_iter();
+                let debt = |it: Liability| Debt {
+                    send: lattice.find(&it.send).unwrap(),
+                    to: account,
+                    face: it.face,
+                    cents: it.owed(),
+                };
+                listed(returns.map(debt).collect())
+            }
             "refundable" => {
                 let forced = lattice.winners(account).iter().filter(|at| lattice.forfeited(*at) > 0);
                 let settled = forced.filter(|at| lattice.forfeited(*at) == lattice.forfeited_for_good(*at));
@@ -196,7 +207,18 @@ fn debts_agree_with_the_model_on_few_prices_and_many_restores() {
 fn debts_agree_with_the_model_on_hostile_economies() {
     let seen = compare(&["hostile", "0", &seeds()]);
     assert!(
-        seen.iter().all(|(question, count)| *count > 0 || RARE.contains(&question.as_str())),
+        seen.iter().all(|(question, count)| *count > 0 || question == "returns" || RARE.contains(&question.as_str())),
         "some question never had a real answer"
     );
+}
+
+#[test]
+fn debts_agree_with_the_model_when_missing_sends_are_granted() {
+    assert!(compare(&["missing", "0", &seeds()])["returns"] > 0);
+}
+
+#[test]
+fn in_the_model_no_payee_keeps_both_a_send_and_its_grant_or_gives_back_what_she_lacks() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/debts/model/missing.py");
+    assert!(Command::new("python3").args(["-B", script, "0", &seeds()]).status().unwrap().success());
 }

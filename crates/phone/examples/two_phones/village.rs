@@ -111,7 +111,7 @@ impl Village {
 
         let (to, amount) = (agency.phone().address(), 10_000.try_into()?);
         let order = kestrel_wallet::Order { request: hash_of_key(b"mint"), to, amount, minute: minute() };
-        let mint = [NamedOrder { name: order.request.into(), order }];
+        let mint = [NamedOrder::new(order.request.into(), order)];
         until("the mint", async || Ok(agency.phone().handle().with(move |device| device.pay_named(&mint)).await??))
             .await?;
         ledger.stop().await?;

@@ -26,6 +26,7 @@ pub struct Debt {
     pub to: Address,
     /// `lost` or `short`; or `inherited-lost` or `inherited-short`, if a closed account that the owner is heir to made it.
     /// `unsigned-lost`: it has lost, and no node in reach has her signature for it. `upheld`: the agency has ruled that it is still owed.
+    /// For `return`, `id` is the agency's grant for a missing payment that has come since.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub kind: LiabilityKind,

@@ -17,8 +17,7 @@ pub(super) const CLOSE_ENTRY: Entry = Entry::Mint { amount: 1 };
 /// In the place of a discharge's retry, the numbers that no retry can be stand for the other purposes that name a send.
 const WAIVES: u64 = 1 << 32;
 const REFUNDS: u64 = WAIVES + 1;
-const RETURNS: u64 = WAIVES + 2;
-const UPHOLDS: u64 = WAIVES + 3;
+const UPHOLDS: u64 = WAIVES + 2;
 
 /// What the entries from `first` to `last` say. Only a name, which a round of grants shares, may cover several.
 #[derive(Debug, Clone, Copy)]
@@ -131,7 +130,6 @@ impl Model {
             Says::Purpose(Purpose::Discharges(discharge)) => (discharge.loser, 0, discharge.retry.into()),
             Says::Purpose(Purpose::Waives(loser)) => (*loser, 0, WAIVES),
             Says::Purpose(Purpose::Refunds(sale)) => (*sale, 0, REFUNDS),
-            Says::Purpose(Purpose::Returns(send)) => (*send, 0, RETURNS),
             Says::Purpose(Purpose::Upholds(loser)) => (*loser, 0, UPHOLDS),
             _ => (BlockId::FIRST, 0, 0),
         };
@@ -144,7 +142,6 @@ impl Model {
         Ok(match self.numbers.code(coder, retry) {
             WAIVES => Purpose::Waives(send),
             REFUNDS => Purpose::Refunds(send),
-            RETURNS => Purpose::Returns(send),
             UPHOLDS => Purpose::Upholds(send),
             retry => {
                 Purpose::Discharges(Discharge { loser: send, retry: retry.try_into().map_err(|_| Error::Corrupt)? })

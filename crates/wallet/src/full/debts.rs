@@ -32,7 +32,7 @@ pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
     lattice.declaration_count(owner).hash(&mut state);
     let is_agency = lattice.address(owner) == lattice.network().agency_address();
     let is_heir = !is_agency && lattice.closed_to(owner).next().is_some();
-    if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {
+    if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 || Debts::new(lattice).has_grant_for_send(owner) {
         (lattice.last_checkpoint().0, lattice.losers()).hash(&mut state);
     }
     if is_heir {

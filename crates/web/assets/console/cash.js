@@ -6,7 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, issuedAsOf, listed, person, save, stage, state, table, tile } from "./parts.js";
 
-/** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, overpaid: number, through: number, shown: ?string}} Stall */
+/** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, through: number, shown: ?string}} Stall */
 /** @typedef {{number: number, time: number, cents: number, state: string}} Batch */
 /** @typedef {{next: {through: number, cents: number}, stalls: number, owed: Stall[], unconfirmed: number, batches: Batch[]}} CashOuts */
 
@@ -143,6 +143,6 @@ function stallLink({ address, name }) {
 }
 
 /** @param {Stall} stall */
-function whyHeld({ held, overpaid, through }) {
-  return stage("rejected", t(`held-${held}`, { amount: money(overpaid), batch: `K${through}` }));
+function whyHeld({ held, through }) {
+  return stage("rejected", t(`held-${held}`, { batch: `K${through}` }));
 }

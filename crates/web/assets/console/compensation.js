@@ -6,6 +6,7 @@ import { note } from "../common/icons.js";
 import { count, money, t, toCents } from "../common/text.js";
 import { close } from "./closings.js";
 import { contests } from "./contests.js";
+import { overpayments } from "./overpayments.js";
 import { attempt, card, field, listed, person, state, table } from "./parts.js";
 import { writeOff } from "./write-off.js";
 
@@ -32,7 +33,7 @@ export function compensation(_parts, watch) {
     const debtors = [table(["account", "owes-lost#", "owes-short#", "heir"], answer.debtors.map(row)), h("p.soft", {}, t("debtors-mean", { all: count(answer.count) }))];
     show(list, answer.count ? debtors : note("good", "yes", t("no-debtors")));
   });
-  return [card("debtors", t("debtors"), list, outcome), card("compensate", t("compensate"), termsForm()), contests(), writeOff()];
+  return [card("debtors", t("debtors"), list, outcome), card("compensate", t("compensate"), termsForm()), contests(), writeOff(), overpayments(watch)];
 }
 
 /** @returns {Element} */

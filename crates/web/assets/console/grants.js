@@ -10,7 +10,7 @@ import { placeList } from "./places.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
-const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "overpaid", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost", "paid-by-kiosk", "unusual-amount", "repeat"];
+const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost", "paid-by-kiosk", "unusual-amount", "repeat"];
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.

@@ -14,7 +14,7 @@ import { attempt, card, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
-const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
+const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
 const AMOUNTS = ["amount", "cents", "budget"];
 
 /** @param {string} target */

@@ -27,7 +27,6 @@ use utoipa::ToSchema;
 use self::lost_batch::LostBatch;
 use super::exports::{CSV, may_export};
 use super::jobs::Job;
-use super::overpayments::Overpayments;
 use super::{Console, SLICE, now, refuse, shown};
 
 const MOST_LISTED: usize = 100;
@@ -87,12 +86,9 @@ struct OwedStall {
     /// Whether the next batch pays it.
     payable: bool,
     /// If not, why: `no-bank`, if it has no bank account or is not in order; `flagged`, if it is flagged or closed, and may owe
-    /// others; `earlier`, if it paid before the upgrade, and may have had its cash; `voided`, if the books cannot say whether
-    /// the file of the batch with the number `through` has paid this sum; or `overpaid`, if it has had a grant for a missing send that
-    /// has arrived since.
+    /// others; `earlier`, if it paid before the upgrade, and may have had its cash; or `voided`, if the books cannot say whether
+    /// the file of the batch with the number `through` has paid this sum.
     held: Option<&'static str>,
-    /// The cents of such grants.
-    overpaid: u64,
     /// For a call that retires what is held back.
     through: u32,
     /// The same.
@@ -137,7 +133,6 @@ struct Owed {
     earlier: BTreeSet<u32>,
     /// What is held of each is among the redemptions.
     doubtful: Vec<DoubtfulSum>,
-    overpayments: Overpayments,
 }
 
 /// What the agency owes stalls, and its batches
@@ -244,8 +239,6 @@ pub(super) async fn retire(
         console.office.books(move |books, _| books.decide_sum(&sum, batch.settled)).await?;
         return list(State(console)).await;
     }
-    let overpaid = redemptions.iter().filter(|it| owed.held(it) == Some("overpaid"));
-    let decided = owed.overpayments.of(overpaid.map(|it| it.send.account));
     if !batch.settled && !redemptions.iter().all(|redemption| owed.has_bank(&redemption.send.account)) {
         return Err(refuse("that stall has no bank account in the register, or is not in order", "no-bank"));
     }
@@ -269,7 +262,6 @@ pub(super) async fn retire(
         Ok::<_, Problem>(device.pay_named(&orders)?)
     });
     signed.await??;
-    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
     list(State(console)).await
 }
 
@@ -356,7 +348,7 @@ impl Owed {
         if !self.has_bank(stall) {
             return Some("no-bank");
         }
-        if self.overpayments.cents(stall) > 0 { Some("overpaid") } else { None }
+        None
     }
 
     /// Those that the bank cannot pay, and then the largest.
@@ -372,7 +364,6 @@ impl Owed {
                 cents: 0,
                 payable: held.is_none(),
                 held,
-                overpaid: self.overpayments.cents(&address),
                 through: 0,
                 shown: None,
             });
@@ -478,16 +469,8 @@ impl Console {
         });
         let (mut redemptions, flagged, earlier, doubtful) = owed.await??;
         redemptions.extend(doubtful.iter().map(|sum| sum.held));
-        let overpayments = self.overpayments().await?;
         let stalls = redemptions.iter().map(|redemption| redemption.send.account).collect();
-        Ok(Owed {
-            households: self.checked_households(stalls).await?,
-            redemptions,
-            flagged,
-            earlier,
-            doubtful,
-            overpayments,
-        })
+        Ok(Owed { households: self.checked_households(stalls).await?, redemptions, flagged, earlier, doubtful })
     }
 
     /// The records of these accounts, each with the bank account that counts.

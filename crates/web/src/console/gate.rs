@@ -67,7 +67,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
         (_, "mints" | "grants" | "compensation" | "closings" | "recalls" | "write-off" | "cash-outs")
-        | (_, "returns" | "kiosks" | "households/{address}" | "staff" | "books") => Needs::TwoPeople,
+        | (_, "returns" | "overpayments" | "kiosks" | "households/{address}" | "staff" | "books") => Needs::TwoPeople,
         _ => Needs::NoStaff,
     }
 }

@@ -113,17 +113,16 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `overpaid`, `closed-to-agency`, `closing-waits`,
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `closed-to-agency`, `closing-waits`,
     /// `closing-lapsed`, `reported-lost`, `paid-by-kiosk`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
-    /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
+    /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded`, `send-arrived` and `not-lacking`.
     code: &'static str,
     detail: String,
     /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the line whose money reaches the same heir.
     first_line: Option<u64>,
     /// For `paid-before`, the cents that the programme has paid that account. For `paid-other-account`, the other one.
     /// For `paid-by-kiosk`, the cents that kiosks have sent it.
-    /// For `overpaid`, the cents of its grants for missing sends that have arrived since.
     paid: Option<u64>,
     /// The other reasons for which it is held back. `detail` has them too, since confirming the row overrides them all.
     #[schema(no_recursion)]
@@ -259,7 +258,6 @@ async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut P
         ));
     }
     require_reserve(console, plan).await?;
-    let decided = plan.decided_overpayments(console, &terms).await?;
     if let Some(programme) = plan.programme.clone() {
         let naming = console.naming.lock().await;
         // Somebody else may have started a programme with nearly this name in the meantime.
@@ -276,7 +274,6 @@ async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut P
             recorded.await?;
         }
     }
-    console.office.books(move |books, _| books.decide_overpayments(&decided)).await?;
     let sends = std::mem::take(&mut plan.decided_kiosk_payments);
     console.office.books(move |books, _| books.decide_kiosk_payments(&sends)).await?;
     Ok(Mandate { lines: plan.due_lines.iter().copied().collect(), despite_stop: plan.despite_stop.clone() })
@@ -354,10 +351,9 @@ impl BadRow {
     fn with_one(line: u64, fault: Fault) -> Self {
         let (first_line, paid) = match fault {
             Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
-            Fault::PaidBefore(cents)
-            | Fault::PaidByKiosk(cents)
-            | Fault::PaidOtherAccount(cents)
-            | Fault::Overpaid(cents) => (None, Some(cents)),
+            Fault::PaidBefore(cents) | Fault::PaidByKiosk(cents) | Fault::PaidOtherAccount(cents) => {
+                (None, Some(cents))
+            }
             _ => (None, None),
         };
         Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }

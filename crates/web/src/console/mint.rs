@@ -79,8 +79,7 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
                 "doubtful",
             ));
         }
-        device
-            .pay_named(&[NamedOrder { name, order: Order { request: keys.current, to, amount, minute: minute() } }])?;
+        device.pay_named(&[NamedOrder::new(name, Order { request: keys.current, to, amount, minute: minute() })])?;
         let id = device.owner().and_then(|owner| owner.signed_for(&keys.current));
         Ok((id.ok_or(Refusal::NotReady)?, true))
     });

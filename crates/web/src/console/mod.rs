@@ -128,6 +128,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(contests::check))
         .routes(routes!(contests::uphold))
         .routes(routes!(write_off::list, write_off::amend))
+        .routes(routes!(overpayments::list, overpayments::decide))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
         .routes(routes!(forfeits::list))

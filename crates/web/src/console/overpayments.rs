@@ -1,55 +1,111 @@
-//! Who has had both a missing send and the grant that made it good. No block can take either back, so the account's next
-//! grant or cash waits for a person.
+//! Deciding about the grants that earlier versions made for missing sends. See [`EarlierGrant`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kestrel_agency::books::GrantForSend;
-use kestrel_lattice::{Address, BlockId};
+use axum::Json;
+use axum::extract::State;
+use kestrel_agency::books::EarlierGrant;
+use kestrel_lattice::BlockId;
 use kestrel_node::api::Problem;
-use kestrel_wallet::succession::Succession;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use super::Console;
+use super::{Console, now, refuse};
 
-/// The grants whose sends have arrived, under their payee and under each of its heirs.
-#[derive(Default)]
-pub(super) struct Overpayments(BTreeMap<Address, BTreeMap<BlockId, GrantForSend>>);
-
-impl Overpayments {
-    pub fn of(&self, accounts: impl IntoIterator<Item = Address>) -> Vec<GrantForSend> {
-        let grants = BTreeSet::from_iter(accounts).into_iter().filter_map(|account| self.0.get(&account));
-        grants.flat_map(BTreeMap::values).copied().collect()
-    }
-
-    pub fn cents(&self, account: &Address) -> u64 {
-        self.0.get(account).into_iter().flat_map(BTreeMap::values).map(|grant| grant.cents).fold(0, u64::saturating_add)
-    }
-
-    pub fn cents_by_account(&self) -> BTreeMap<Address, u64> {
-        self.0.keys().map(|account| (*account, self.cents(account))).collect()
-    }
+#[derive(Serialize, ToSchema)]
+pub(super) struct Overpayments {
+    grants: Vec<UndecidedGrant>,
 }
 
-impl Console {
-    pub(super) async fn overpayments(&self) -> Result<Overpayments, Problem> {
-        let mut grants = self.office.books(|books, _| books.grants_for_sends()).await?;
-        let found = self.handle.with(move |device| {
-            grants.retain(|grant| device.lattice().find(&grant.send).is_some());
-            // A round is recorded before it is signed, and may have been interrupted.
-            if !grants.is_empty()
-                && let Ok(record) = device.agency_record()
-            {
-                grants.retain(|grant| !record.payments(&grant.series, &grant.payee).is_empty());
-            }
-            let (mut found, closings) = (Overpayments::default(), device.unconfirmed_closings().collect());
-            for grant in grants {
-                for account in
-                    Succession::of(device.lattice(), &closings, &grant.payee).heirs.into_iter().chain([grant.payee])
-                {
-                    found.0.entry(account).or_default().insert(grant.send, grant);
-                }
-            }
-            found
-        });
-        Ok(found.await?)
+#[derive(Serialize, ToSchema)]
+struct UndecidedGrant {
+    /// The send that it made good.
+    send: String,
+    payee: String,
+    cents: u64,
+    /// Whether that send has come since.
+    arrived: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OverpaymentDecisions {
+    /// The sends whose grants their payees' wallets are to return, as far as those sends pay them.
+    #[serde(default)]
+    ask_back: Vec<String>,
+    /// The sends whose grants have been taken off or handed back.
+    #[serde(default)]
+    settled: Vec<String>,
+}
+
+/// The grants that an earlier version made for missing sends, and that await a decision
+#[utoipa::path(get, path = "/v1/overpayments", operation_id = "overpayments", responses(
+    (status = 200, description = "As of now", body = Overpayments),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Overpayments>, Problem> {
+    let grants = undecided(&console).await?;
+    let rows = console.handle.with(move |device| {
+        let row = |EarlierGrant { send, payee, cents, .. }| UndecidedGrant {
+            send: send.to_string(),
+            payee: payee.to_string(),
+            cents,
+            arrived: device.lattice().find(&send).is_some(),
+        };
+        grants.into_iter().map(row).collect()
+    });
+    Ok(Json(Overpayments { grants: rows.await? }))
+}
+
+/// Ask some of those back, or say that they are settled
+///
+/// That cannot be undone.
+#[utoipa::path(post, path = "/v1/overpayments", operation_id = "decide_overpayments", responses(
+    (status = 200, description = "Those that are left", body = Overpayments),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "Nothing was changed: see `code`"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn decide(
+    State(console): State<Arc<Console>>,
+    Json(decisions): Json<OverpaymentDecisions>,
+) -> Result<Json<Overpayments>, Problem> {
+    let paying = console.paying.lock().await;
+    let mut grants = undecided(&console).await?;
+    let (asked_back, settled) = (take(&mut grants, &decisions.ask_back)?, take(&mut grants, &decisions.settled)?);
+    let orders = Vec::from_iter(asked_back.iter().filter_map(|grant| grant.tying_order((now() / 60) as u32)));
+    // A thief who has a payee's phone gains a cent.
+    let payees = asked_back.iter().map(|grant| grant.payee).collect();
+    console.handle.with(move |device| device.pay_confirmed(&orders, payees)).await??;
+    console.office.books(move |books, _| books.decide_overpayments(&settled)).await?;
+    drop(paying);
+    list(State(console)).await
+}
+
+/// Takes out the grants for these sends, each of which must have one.
+fn take(grants: &mut Vec<EarlierGrant>, sends: &[String]) -> Result<Vec<EarlierGrant>, Problem> {
+    let mut taken = Vec::new();
+    for text in sends {
+        let (send, before): (BlockId, _) = (text.trim().parse()?, taken.len());
+        taken.extend(grants.extract_if(.., |grant| grant.send == send));
+        if taken.len() == before {
+            return Err(refuse(format!("no grant for {send} awaits a decision"), "not-undecided"));
+        }
     }
+    Ok(taken)
+}
+
+async fn undecided(console: &Console) -> Result<Vec<EarlierGrant>, Problem> {
+    console.require_agency()?;
+    let mut grants = console.office.books(|books, _| books.grants_for_sends()).await?;
+    // A file that was paid again has a round for each run.
+    grants.sort_by_key(|grant| (grant.payee, grant.send));
+    let untied = console.handle.with(move |device| {
+        let record = device.agency_record()?;
+        grants.retain(|grant| grant.is_untied(&record));
+        grants.dedup_by_key(|grant| (grant.payee, grant.send));
+        Ok(grants)
+    });
+    untied.await?
 }

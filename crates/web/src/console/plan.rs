@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use kestrel_agency::books::{Books, GrantForSend, RoundRow};
+use kestrel_agency::books::{Books, RoundRow};
 use kestrel_agency::grants::{
     Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
 };
@@ -90,31 +90,6 @@ impl Plan {
         super::shown::digest(rows)
     }
 
-    /// The overpayments for which a due row would be held back, had a person not confirmed it.
-    pub async fn decided_overpayments(&self, console: &Console, terms: &Terms) -> Result<Vec<GrantForSend>, Problem> {
-        let (Some(programme), overpayments) = (&self.programme, console.overpayments().await?) else {
-            return Ok(Vec::new());
-        };
-        let mut grants = Vec::new();
-        for row in self.rows.iter().filter(|row| row.fault.is_none()) {
-            if let Some((to, amount)) = row.grant
-                && overpayments.cents(&to) > 0
-            {
-                grants.push(Grant::new(programme, row.line, to, amount, &row.reference));
-            }
-        }
-        if grants.is_empty() || terms.confirm.is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut unconfirmed = Judge::new(console, programme.clone(), ("", terms.even_if_doubtful), grants).await?;
-        let mut accounts = Vec::new();
-        while let Some(slice) = unconfirmed.next_slice(console, |_, outcome| outcome).await? {
-            let held = slice.iter().filter(|(_, outcome)| matches!(outcome.faults(), [Fault::Overpaid(_), ..]));
-            accounts.extend(held.map(|(grant, _)| grant.to));
-        }
-        Ok(overpayments.of(accounts))
-    }
-
     /// Leaves out what is due on any other line. Returns how many of these lines are neither paid nor due.
     pub fn keep_to(&mut self, lines: &BTreeSet<u64>) -> usize {
         let due = self.due_lines.iter().copied().zip(self.due.iter().copied());
@@ -197,7 +172,6 @@ impl Judge {
             payees,
             held_back,
             twins,
-            overpaid: console.overpayments().await?.cents_by_account(),
             has_lost_records: false,
             unnamed_from,
             closings: closings.into_iter().collect(),

@@ -1,6 +1,6 @@
 """Plays the model's economies for `../agreement.rs`, which checks that the Rust agrees.
 
-    compare.py cases | (hostile | honest | restores) FIRST_SEED SEEDS
+    compare.py cases | (hostile | honest | restores | missing) FIRST_SEED SEEDS
 
 The model draws its hashes at random, and the lowest hash wins a fork. So this prints an economy's blocks, reads
 their real hashes back, and judges each state again under those. Blocks are named by their index.
@@ -12,8 +12,9 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from cases import CASES, Story
-from debts import Discharge, Note, View
+from debts import Discharge, Grant, View
 from fuzz import World
+from missing import GrantingWorld
 
 import rule
 
@@ -36,6 +37,10 @@ class RecordedStory(Story, RecordedWorld):
     pass
 
 
+class RecordedGrantingWorld(GrantingWorld, RecordedWorld):
+    pass
+
+
 def economies(kind: str, first: str = "0", count: str = "0") -> Iterator[tuple[str, RecordedWorld]]:
     if kind == "cases":
         for case, funds in CASES:
@@ -43,6 +48,11 @@ def economies(kind: str, first: str = "0", count: str = "0") -> Iterator[tuple[s
                 case(story := RecordedStory(seed, funds))
                 yield f"{case.__name__}/{seed}", story
     for seed in range(int(first), int(first) + int(count)):
+        if kind == "missing":
+            granting = RecordedGrantingWorld(seed, Counter())
+            granting.run()
+            yield f"{kind}/{seed}", granting
+            continue
         world = RecordedWorld(seed, Counter(), hostile=kind == "hostile", restores=kind == "restores")
         world.run()
         world.check_made_whole()
@@ -53,7 +63,7 @@ def print_blocks(world: World, index: dict[str, int]) -> None:
     for id, block in world.made.items():
         purpose = "none"
         if note := world.notes.get(id):
-            purpose = f"repays {index[note.send]} {note.face}"
+            purpose = f"{'grants' if isinstance(note, Grant) else 'repays'} {index[note.send]} {note.face}"
         elif discharge := world.discharges.get(id):
             purpose = f"discharges {index[discharge.loser]} {discharge.retry}"
         elif id in world.forfeits:
@@ -82,7 +92,7 @@ def judge_again(world: World, real: dict[str, str], ids: set[str], counted: int)
     for block in map(world.made.get, ids):
         id, prev, source = (real.get(name, name) for name in (block.id, block.prev, block.source))
         blocks[id] = block._replace(id=id, prev=prev, source=source, anchored=anchors.get(id, 0))
-    notes = {real[id]: Note(real[note.send], note.face) for id, note in world.notes.items()}
+    notes = {real[id]: note._replace(send=real[note.send]) for id, note in world.notes.items()}
     names = {real[id]: name for id, name in world.names.items()}
     discharges = {real[id]: Discharge(real[it.loser], it.retry) for id, it in world.discharges.items()}
     return View(blocks, notes, names, {real[id]: real[forced] for id, forced in world.forfeits.items()}, discharges)
@@ -101,6 +111,7 @@ def print_answers(view: View, index: dict[str, int]) -> None:
         print("expect", account, "inherited", *listed(view.inherited(account)))
         print("expect", account, "stuck", *listed(view.stuck(account)))
         print("expect", account, "early_top_ups", *listed(view.early_top_ups(account)))
+        print("expect", account, "returns", *listed(view.returns(account)))
         forced = [
             b
             for b in sends

@@ -18,6 +18,10 @@ WAIVED, UPHELD = "waived", "upheld"  # what a waiver and a ruling have in place 
 PaidOrder = namedtuple("PaidOrder", "send price paid_from losers")  # see View.paid_orders
 
 
+class Grant(Note):
+    """The agency's dated repayment of a missing send, or of its own short grant. `face` is all that it gives."""
+
+
 def total(debts):
     return sum(cents for _, cents in debts)
 
@@ -83,7 +87,9 @@ class View:
     def repaid(self, send):
         """What the winners of its account, and of the heirs, have signed to make this send good."""
         blocks = [*self.chain[send.account], *self.heirs_blocks(send.account)]
-        return sum(b.amount for b in blocks if self.named(b) == send.id and self.price(b) == self.price(send))
+        granted = sum(self.notes[b.id].face for b in blocks if self.is_grant(b) and self.covers(b, send))
+        blocks = [b for b in blocks if self.named(b) == send.id and not self.is_grant(b)]
+        return granted + sum(b.amount for b in blocks if self.price(b) == self.price(send))
 
     def lost_sends(self, account):
         """Her ordinary ones. A lost repayment is no new debt, and the agency signs its named sends again."""
@@ -193,7 +199,9 @@ class View:
         return sure
 
     def shortfall(self, send):
-        return 0 if send.to == send.account else send.amount - self.results[send.id].moved - self.forfeited(send)
+        if send.to == send.account or self.is_return(send):
+            return 0
+        return send.amount - self.results[send.id].moved - self.forfeited(send)
 
     def paid_out(self, send, to):
         """The agency's payouts to this account of what a send has forfeited."""
@@ -244,6 +252,8 @@ class View:
         """Whether `send` is a repayment or a retry of `failed`, or pays out its forfeit."""
         if send.id in self.forfeits:
             return self.forfeits[send.id] == failed.id
+        if self.is_grant(send):
+            return self.covers(send, failed)
         if self.price(send) != self.price(failed):
             return False
         chain = [send.id]
@@ -445,6 +455,55 @@ class View:
         if settled and self.balance(account):
             return [("send", self.heir[account], self.balance(account), "")]
         return [("receive", "", 0, income.id) for income in self.unclaimed(account) if income.anchored]
+
+    # Grants for sends
+
+    def is_grant(self, send):
+        return isinstance(self.notes.get(send.id), Grant)
+
+    def is_return(self, send):
+        return send.to == AGENCY != send.account and self.named(send).startswith(AGENCY + ".")
+
+    def covers(self, grant, send):
+        """A grant goes by the id alone, since nobody may have known the send's amount."""
+        return self.named(grant) == send.id and grant.to in [send.to, *self.heirs(send.to)]
+
+    @cached_property
+    def without_grants(self):
+        """The same, in which those grants name nothing."""
+        notes = {id: note for id, note in self.notes.items() if not isinstance(note, Grant)}
+        return View(self.blocks, notes, self.names, self.forfeits, self.discharges)
+
+    def lacks(self, send):
+        """What its payee has yet to get for it."""
+        missing = send.amount - self.results[send.id].moved
+        return missing and min(missing, self.outstanding(send))
+
+    def excess(self, account):
+        """(grant, cents) for what each anchored grant to an account has given beyond what its final send lacks."""
+        view, kept = self.settled if BREAK != "return-early" else self, Counter()
+        for grant in view.chain[AGENCY]:
+            send = view.blocks.get(view.named(grant))
+            if view.is_grant(grant) and grant.to == account and send and send.kind == "send":
+                given, lacks = view.notes[grant.id].face - view.lacks(grant), 0
+                if view.covers(grant, send) and BREAK != "return-at-arrival":
+                    lacks = view.without_grants.lacks(send) - kept[send.id]
+                kept[send.id] += min(given, lacks)
+                yield grant, given - min(given, lacks)
+
+    def returns(self, account):
+        """(grant, cents) for what an open account has yet to give back, for itself and for its closed accounts."""
+        if account == AGENCY or account in self.heir:
+            return []
+        debts = []
+        for payee in [account, *(old for old in self.heir if [*self.heirs(old)][-1] == account)]:
+            blocks = [b for b in [*self.chain[payee], *self.heirs_blocks(payee)] if self.is_return(b)]
+            for grant, cents in self.excess(payee):
+                for b in (b for b in blocks if self.named(b) == grant.id):
+                    result = self.results[b.id]
+                    cents -= result.moved if result.final else b.amount
+                debts += [(grant, cents)] * (cents > 0)
+        return debts
 
     # A stall's advice
 

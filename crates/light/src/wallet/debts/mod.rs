@@ -43,6 +43,7 @@ pub enum DebtRecord {
 
 pub(super) struct KnownDebts {
     owner: Address,
+    agency: Address,
     /// See [`DebtRecord::Repays`].
     repayments: BTreeMap<BlockId, Repayment>,
     /// See [`DebtRecord::Discharges`].
@@ -76,10 +77,11 @@ impl From<DebtRecord> for Record {
 }
 
 impl KnownDebts {
-    pub fn new(owner: Address) -> Self {
+    pub fn new(owner: Address, agency: Address) -> Self {
         let (repayments, losers, logged_sends, logged_ends, read_branches, statement, stated) = Default::default();
         Self {
             owner,
+            agency,
             repayments,
             discharges: BTreeMap::new(),
             declarations: BTreeSet::new(),

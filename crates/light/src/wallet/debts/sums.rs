@@ -58,6 +58,7 @@ impl<'a> DebtSums<'a> {
                 LiabilityKind::Short => self.final_shortfall(stated),
                 LiabilityKind::InheritedShort | LiabilityKind::InheritedLost => stated.face.cents(),
                 LiabilityKind::UnsignedLost if self.may_be_unsigned_loser(stated) => stated.face.cents(),
+                LiabilityKind::Return => self.most_to_return(stated),
                 _ => 0,
             };
             let unsigned = |cents: u64| stated.signed.saturating_add(cents).min(most).saturating_sub(signed);
@@ -65,7 +66,8 @@ impl<'a> DebtSums<'a> {
             let is_due_from_heir = stated.kind == LiabilityKind::InheritedShort && stated.due > 0;
             let owed = unsigned(if is_due_from_heir { stated.due } else { stated.due.saturating_add(stated.optional) });
             // Nothing here proves that an inherited or unsigned debt exists, so only the owner's word pays one.
-            let due = if stated.kind == LiabilityKind::Short { unsigned(stated.due) } else { 0 };
+            let is_proved = stated.kind == LiabilityKind::Short || self.is_proved_return(stated);
+            let due = if is_proved { unsigned(stated.due) } else { 0 };
             let kind = if is_due_from_heir { LiabilityKind::InheritedDue } else { stated.kind };
             list.push(Liability { kind, due, optional: owed - due, signed, ..*stated });
             held_back = held_back.saturating_sub(signed.saturating_sub(stated.signed));
@@ -138,10 +140,15 @@ impl<'a> DebtSums<'a> {
 
     /// What a send has failed to move, less what is written off. A send to its own account misses nothing.
     fn missing(&self, send: &Listed) -> u64 {
-        if send.price.0 == send.id.account {
+        if send.price.0 == send.id.account || self.is_return(send) {
             return 0;
         }
         self.known.write_off.spared(&send.id, send.amount.cents() - send.judgement.moved)
+    }
+
+    fn is_return(&self, send: &Listed) -> bool {
+        let agency = self.known.agency;
+        send.price.0 == agency && send.repays.is_some_and(|named| named.account == agency)
     }
 
     fn listed(&self, id: &BlockId) -> Option<Listed> {
@@ -170,16 +177,40 @@ impl<'a> DebtSums<'a> {
     fn add_repayment(&mut self, id: &BlockId) {
         let Some(repayment) = self.listed(id).filter(|it| it.judgement.verdict != Verdict::Lost) else { return };
         let Some(named) = repayment.repays else { return };
-        if self.listed(&named).is_some_and(|named| named.price != repayment.price) {
+        // A grant for a send and its return go by the id alone.
+        let is_by_id = named.account == self.known.agency;
+        if !is_by_id && self.listed(&named).is_some_and(|named| named.price != repayment.price) {
             return;
         }
         let signed = self.signed.entry((named, id.account)).or_default();
         *signed = signed.saturating_add(repayment.amount.cents());
         let earlier = |send: &BlockId| Some(self.known.repays(send)?.send);
-        for send in std::iter::successors(Some(named), earlier).take(DEEPEST_REPAYMENT) {
+        // A return brings the payee nothing for the send that its grant was for.
+        let depth = if self.is_return(&repayment) { 1 } else { DEEPEST_REPAYMENT };
+        for send in std::iter::successors(Some(named), earlier).take(depth) {
             let delivered = self.delivered.entry(send).or_default();
             *delivered = delivered.saturating_add(repayment.judgement.moved);
         }
+    }
+
+    /// A grant's face, and what her returns of it have failed to move.
+    fn most_to_return(&self, stated: &Liability) -> u64 {
+        if stated.to != self.known.agency || stated.send.account != self.known.agency {
+            return 0;
+        }
+        let delivered = self.delivered.get(&stated.send).copied().unwrap_or(0);
+        stated.face.cents().saturating_add(self.signed_by(self.known.owner, &stated.send).saturating_sub(delivered))
+    }
+
+    /// Whether she has proof of the grant, and that its send is final. Only then does she return it unasked.
+    fn is_proved_return(&self, stated: &Liability) -> bool {
+        let Some(grant) = self.listed(&stated.send).filter(|_| stated.kind == LiabilityKind::Return) else {
+            return false;
+        };
+        let send = grant.repays.and_then(|send| self.listed(&send));
+        grant.price == (self.known.owner, stated.face)
+            && grant.judgement.is_final
+            && send.is_some_and(|send| send.judgement.is_final)
     }
 
     /// What a send of the owner's lacks for good, if it is the send that a node says it is.

@@ -273,6 +273,7 @@ owed-due-in = They owe you { $amount }. Their phone pays it by itself when it ha
 owed-excused-in = They owe you { $amount }, and are waiting for that money themselves. Their phone passes it on when it comes. If it does not, tell the agency.
 undecided-in = The agency has yet to say whether you are still owed { $amount } for this. If you were never paid it, tell the agency.
 debt-due = You owe { $name } { $amount } for a rejected payment. It is paid by itself as soon as you have the money. Do not pay it again.
+debt-return = The agency made good a missing payment, which has come since. You owe it { $amount }.
 debt-short = You owe { $name } { $amount }, because money paid to you was rejected. It is passed on by itself when you are repaid. You may also pay it now.
 debt-inherited-short = Your old account owes { $name } { $amount }.
 debt-lost = A payment of { $amount } to { $name } was rejected. Payments of that amount that went through since, or come before this one: { $count }. Did you make more purchases than that?

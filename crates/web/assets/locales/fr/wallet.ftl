@@ -273,6 +273,7 @@ owed-due-in = Cette personne vous doit { $amount }. Son téléphone paie tout se
 owed-excused-in = Cette personne vous doit { $amount }, et attend elle-même cet argent. Son téléphone le transmet dès qu’il arrive. Sinon, prévenez l’agence.
 undecided-in = L’agence n’a pas encore dit si on vous doit toujours { $amount } pour ce paiement. Si vous ne les avez jamais reçus, prévenez l’agence.
 debt-due = Vous devez { $amount } à { $name } pour un paiement rejeté. Ce sera payé tout seul dès que vous aurez l’argent. Ne le repayez pas.
+debt-return = L’agence a remplacé un paiement manquant, qui est arrivé depuis. Vous lui devez { $amount }.
 debt-short = Vous devez { $amount } à { $name }, car de l’argent qu’on vous a payé a été rejeté. Ce sera transmis tout seul quand on vous remboursera. Vous pouvez aussi payer maintenant.
 debt-inherited-short = Votre ancien compte doit { $amount } à { $name }.
 debt-lost = Un paiement de { $amount } à { $name } a été rejeté. Paiements de ce montant passés depuis, ou à régler avant celui-ci : { $count }. Avez-vous fait plus d’achats que cela ?
