@@ -261,19 +261,22 @@ async function readPayee(payee, request) {
 }
 
 async function warnings({ to: payee, amount: cents, request }) {
-  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee, request)]);
+  const [{ payments, may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee, request)]);
+  const [last] = payments;
   // She must see how that ends before she can pay.
   const code = asked.checking_payee ? "checking-payee" : "unchecked-payee";
   if (asked.payee_checked === false) throw Object.assign(new Problem({ status: 503, code }), { isFailedCall: true });
   const isCashOut = payee === state.wallet.agency;
-  const isRepeat = !request && last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
+  // A stall may show a new code for a sale that is paid. An earlier part of this same code has a note of its own.
+  const isJustPaid = ({ id, stage, time }) => stage !== "rejected" && Date.now() / 1000 - time < RECENT_S && !asked.payments?.includes(id);
+  const isRepeat = payments.some((payment) => payment.amount === cents && isJustPaid(payment));
+  const isSending = last?.stage === "sending";
   const notes = [
     asked.payments?.length > 0 && note("plain", "saved", `${t("request-part-paid")} ${t("request-left", { amount: money(asked.left) })}`),
     !complete && note("care", "warning", t("warn-history-incomplete")),
     mayFlip && note("care", "warning", t("warn-may-flip", { amount: money(mayFlip) })),
-    last?.stage === "sending"
-      ? note("care", "warning", t("warn-still-sending", { amount: money(last.amount) }))
-      : isRepeat && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
+    isSending && note("care", "warning", t("warn-still-sending", { amount: money(last.amount) })),
+    isRepeat && !(isSending && last.amount === cents) && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
     isCashOut && note("care", "warning", t("cashout-last-warning")),
     !last && complete && !isCashOut && note("plain", "unknown", t("new-payee")),
   ];
