@@ -181,7 +181,11 @@ fn two_unlike_backlogs(kinds: &str) -> Mesh {
 
 fn assert_neighbours_bundle_ends_no_doubt(mesh: &mut Mesh, send: &BlockId) {
     mesh.throughout(45, |mesh| !is_accepted(mesh, NODE, send));
-    mesh.stop_meddling();
+    // The neighbour must not revive the stalled bundle by asking for it, so it hears of none.
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Manifest(..))) if from == NODE => Vec::new(),
+        _ => vec![message],
+    });
     mesh.join(NEIGHBOUR, NODE);
     await_neighbours_bundle(mesh);
     mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, send));
