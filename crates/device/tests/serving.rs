@@ -48,6 +48,7 @@ fn one_screen_is_told_to_hand_over_and_a_request_takes_only_later_payments_whate
                 1 => {
                     // A folder changes role only once its payments are settled.
                     mesh.wait(30);
+                    mesh[STALL].sync().unwrap();
                     mesh.change_role(STALL);
                     come_back(&mut mesh);
                 }
