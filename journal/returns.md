@@ -16,6 +16,7 @@ An old grant is tied to its send by a grant of one cent whose face has the old a
 **The model** came first. In 900 economies of `missing.py`, with about one grant each, no payee kept both or gave back what she lacked.
 Returning at the send's arrival, whatever its verdict, fails 7 of them, and returning before it is final 6. With no returns, 131 of 400 fail.
 No economy had a return that bounced, so that has a directed test. The fuzzer found one case that no block can settle: a closed payer's retry has no discharge, so its payee keeps the grant.
+Once payees could waive a loss, 3 of the 900 failed: the waiver made her return the grant, though she may have waived just because she had it. A waiver now takes nothing from her.
 
 **Costs.**
 - A wallet that never comes back, or is altered, keeps the grant. The old hold could take it from her cash. The agency can still close the account.

@@ -101,17 +101,22 @@ impl<S: BlockStore> Debts<'_, S> {
         excess
     }
 
-    /// What a send's payee would have yet to get, had the agency granted nothing. A write-off pays her nothing.
+    /// What a send's payee would have yet to get, had the agency granted nothing. A write-off pays her nothing, nor does
+    /// her waiver, which she may have signed just because she had the grant.
     fn lacks_but_for_grants(&self, send: &Send) -> u64 {
         if self.lattice.status(send.at).verdict == Verdict::Applied {
             return 0;
         }
         let (book, original) = (self.book(send.account), self.original(send));
+        let repaid = |send: &Send| book.repaid(send.at).saturating_sub(book.granted(send.at));
+        if self.is_waived(send.at) {
+            return send.amount.cents().saturating_sub(repaid(send));
+        }
         let is_retry = original.at != send.at && !self.has_lost(&original);
         let mut own = 0;
         if !is_retry && !self.is_discharged(original.at) {
             let lacks = original.amount.cents() - self.lattice.moved(original.at) - self.forfeited(&original);
-            own = lacks.saturating_sub(book.repaid(original.at).saturating_sub(book.granted(original.at)));
+            own = lacks.saturating_sub(repaid(&original));
         }
         let missing = send.amount.cents() - self.lattice.moved(send.at);
         total([own, self.bounced_for(send), self.unpaid_forfeit(&book, send)]).min(missing)

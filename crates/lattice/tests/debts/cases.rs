@@ -240,3 +240,17 @@ fn each_loser_is_read_once_and_too_many_are_not_read_at_all() {
     assert_eq!(debts.reads(), 0);
     assert_eq!(debts.unbounded().arrears(cheat), 3 * u64::from(MOST_LOSERS / 2 + 1));
 }
+
+#[test]
+fn a_payee_who_waives_a_lost_send_keeps_the_grant_for_it() {
+    let mut town = Town::new(&[50, 0]);
+    let lost = town.send(1, 2, 30);
+    town.heads[1] = town.fork(1, &lost, true);
+    let (payee, face) = (town.heads[2].account, 30.try_into().unwrap());
+    town.sign(0, kestrel_lattice::debts::GrantForSend { send: lost, face }.body(payee, face, 1));
+    town.sign(2, kestrel_lattice::Body::waiver(payee, lost));
+    town.anchor();
+    let debts = Debts::new(&town.lattice);
+    assert!(debts.is_waived(town.at(&lost)));
+    assert_eq!(debts.returns(town.account(2)), []);
+}

@@ -475,7 +475,9 @@ class View:
         return View(self.blocks, notes, self.names, self.forfeits, self.discharges)
 
     def lacks(self, send):
-        """What its payee has yet to get for it."""
+        """What its payee has yet to get for it. A waiver has brought her nothing."""
+        if send in self.losers[send.account] and self.is_ordinary(send) and self.is_waived(send):
+            return max(0, send.amount - self.repaid(send))
         missing = send.amount - self.results[send.id].moved
         return missing and min(missing, self.outstanding(send))
 

@@ -928,6 +928,13 @@ class World:
         assert before == end, "two nodes differ"
 
 
+def report_and_exit(seen, failed, count):
+    print(BREAK or "checked", dict(sorted(seen.items())))
+    for what, seeds in failed.items():
+        print(f"BROKEN in {len(seeds)} of {count}: {what}", seeds[:6])
+    sys.exit(bool(failed))
+
+
 if __name__ == "__main__":
     seen: Counter[str] = Counter()
     first, count, failed = int(sys.argv[1]), int(sys.argv[2]), defaultdict(list)
@@ -942,7 +949,4 @@ if __name__ == "__main__":
             seen["forced"] += len(world.forced)
         except (AssertionError, rule.Wrong) as wrong:
             failed[str(wrong)[:60]].append(seed)
-    print(BREAK or "checked", dict(sorted(seen.items())))
-    for what, seeds in failed.items():
-        print(f"BROKEN in {len(seeds)} of {count}: {what}", seeds[:6])
-    sys.exit(bool(failed))
+    report_and_exit(seen, failed, count)

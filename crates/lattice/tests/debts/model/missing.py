@@ -14,7 +14,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from debts import AGENCY, BREAK, Grant, Note, View
-from fuzz import Phone, World
+from fuzz import Phone, World, report_and_exit
 
 import rule
 
@@ -72,6 +72,8 @@ class GrantingWorld(World):
             # A closed account signs no discharge, so its retry cannot be told from another purchase.
             is_doubtful = send.account in view.heir and send not in dict(view.surely_lost(send.account))
             is_doubtful &= send in dict(view.lost_debts(send.account))
+            # Nor does a waiver say whether its payee was paid, or has had the grant.
+            is_doubtful |= view.is_waived(send)
             if holder != AGENCY and holder not in self.gone and view.balance(holder) and not is_doubtful:
                 assert kept <= lacking[sale], "a payee has both"
                 self.seen["grants that were judged"] += 1
@@ -89,7 +91,4 @@ if __name__ == "__main__":
             world.check_returns()
         except (AssertionError, rule.Wrong) as wrong:
             failed[str(wrong)[:60]].append(seed)
-    print(BREAK or "checked", dict(sorted(seen.items())))
-    for what, seeds in failed.items():
-        print(f"BROKEN in {len(seeds)} of {count}: {what}", seeds[:6])
-    sys.exit(bool(failed))
+    report_and_exit(seen, failed, count)
