@@ -114,7 +114,7 @@ describe("the books", { concurrency: 3 }, () => {
     });
     await click(desk, "Close accounts");
     await click(desk, /^Give back .?30\.00/);
-    await desk.getByLabel("The owner’s new address").fill(heir);
+    await desk.locator(".returns").getByLabel("The owner’s new address").fill(heir);
     await click(desk.locator(".returns form"), /^Give back/);
     await sees(desk, ".returns .note.good", "given back");
     assert.deepEqual(orders, [{ account, heir, cents: 3000 }]);
