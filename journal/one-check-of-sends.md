@@ -15,6 +15,9 @@ A round also paid a phone that was reported lost, while its closing waited for a
 **Cost.** One round trip at each start of the agency's node, beside its head query, and one more for each 32 orders. The register's statuses are derived once more for each plan, and for each thousand payments of compensation.
 A false report of a lost phone holds a neighbour's row until an officer decides. An emptied agency whose uplink fails between the answer to its head query and this one waits for the uplink, and cannot overrule.
 
+**The simulation** then failed 2 of 150 seeds with the agency's node, since its officer did not do what the refusals say. In 2305843017633727221 a payee's order had lapsed, and in 2305843017633727173 a top-up needed cents that a stall was owed.
+Once the faults have ended, she now gives such an order again, and mints for such a top-up. No check has changed.
+
 **What remains.** An old disk with no route to the ledger cannot know of an order that it has lost. A closed relay passes no such question on.
 
 **Tests.** `device/tests/issuing.rs` compares random orders, reports, hand-ins, lost disks and three kinds of send with a model. `regressions/stolen_phones.py` has the console's side.

@@ -8,6 +8,7 @@ use kestrel_agency::CapSearch;
 use kestrel_agency::compensation::{Plan, Terms};
 use kestrel_lattice::debts::forfeit_name;
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
+use kestrel_wallet::succession::{Stop, Succession};
 
 use super::debts::{priced, repaid_by};
 use super::{Held, Oracle};
@@ -27,6 +28,10 @@ impl World {
         let Some(host) = self.plan.agency_node else { return Ok(()) };
         self.on(host, Duration::ZERO, move |world| {
             let is_healed = world.is_healed;
+            if is_healed {
+                world.mint_for_top_ups(host);
+                world.renew_lapsed_orders(host);
+            }
             let device = &mut world.hosts[host].process().device;
             let spendable = device.spendable();
             let Ok(lattice) = device.agency_record().map(|record| record.lattice) else { return Ok(()) };
@@ -47,6 +52,38 @@ impl World {
             if !world.is_healed && world.random.percent(30) { world.crash_soon(host) } else { Ok(()) }
         });
         Ok(())
+    }
+
+    /// The agency's own repayments leave what stalls are owed. If only that holds one up, the officer mints.
+    fn mint_for_top_ups(&mut self, host: usize) {
+        let device = &mut self.hosts[host].process().device;
+        let due = device.owner().and_then(|owner| owner.debts().find(|debt| debt.due > 0)).map_or(0, |debt| debt.due);
+        let balance = device.view().map_or(0, |view| view.balance().cents);
+        if let Ok(amount) = Amount::try_from(due)
+            && device.spendable() < due.min(balance)
+        {
+            let signed = device.pay_for_others(vec![Body::mint(amount)]);
+            trace!(self, "THE AGENCY MINTS {due} for a repayment of its own: {signed:?}");
+            self.flush_soon(host);
+        }
+    }
+
+    /// Only for the payees that the agency holds back for that reason.
+    fn renew_lapsed_orders(&mut self, host: usize) {
+        let device = &self.hosts[host].process().device;
+        let (Ok(stopped), lattice) = (device.stopped_phones(), device.lattice()) else { return };
+        if !stopped.0.values().any(|stop| *stop == Stop::ClosingLapsed) {
+            return;
+        }
+        let terms = Terms { budget: Some(u64::MAX), ..Terms::default() };
+        let mut payees = Vec::from_iter(Plan::of(lattice, &CapSearch::whole(lattice), &terms).payees().into_keys());
+        payees.extend(device.owner().into_iter().flat_map(|owner| owner.debts()).map(|debt| debt.to));
+        payees.retain(|payee| stopped.of(lattice, payee) == Some(Stop::ClosingLapsed));
+        let last_heir =
+            |payee: Address| Succession::of(lattice, &Default::default(), &payee).heirs.pop().unwrap_or(payee);
+        for account in BTreeSet::from_iter(payees.into_iter().map(last_heir)) {
+            self.renew_lapsed_order(account);
+        }
     }
 
     /// At most once. Runs when the agency has signed a repayment of another account's send.
