@@ -23,7 +23,8 @@ def restart_lets_an_old_payment_answer_a_new_request(binary: Path, trigger: bool
         need(lambda: "day=" in stall.ask("request?key=probe&amount=1")[1]["text"], "offer of the day")
         need(lambda: time.time() % 60 < 45, "start of a minute")
         with ThreadPoolExecutor() as pool:
-            assert len(set(pool.map(lambda it: sign(it, stall, 1), (cheat, copy)))) == 1
+            firsts = pool.map(lambda it: it.order(stall, 1, "first", until=(201, 202))[1]["id"], (cheat, copy))
+            assert len(set(firsts)) == 1
         old = sign(cheat, stall, 500, show_request(stall, cheat, "any", 500))
         cheat.stop()
         (cheat.data / f"notes-{cheat.address}.log").unlink()

@@ -324,7 +324,9 @@ fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
 
 fn examine_codes(api: &mut Examiner, stall: &Examiner, id: &str) {
     api.get("wallet/code", 200);
-    api.get(&format!("history/{}/code", id.replace(".2.", ".9.")), 422);
+    api.get(&format!("history/{}/code", id.replace(".2.", ".9.")), 503);
+    // An account's first block is never a payment.
+    api.get(&format!("history/{}/code", id.replace(".2.", ".0.")), 422);
     let payment = api.get(&format!("history/{id}/code"), 200);
     assert_eq!(api.post("codes", payment.clone(), 422)["code"], "code-not-yours");
     let scanned = api.check(stall.request("post /v1/codes").json(&payment), 200);
