@@ -433,6 +433,8 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A reinstated loss could go on counting after it was repaid](reinstated-loss-and-a-late-statement.md) |
 | | [A test's cheat could hear of his own spending before he signed](replay-that-was-not-signed.md) |
 | | [The promises after the round's last fixes](promise-check-15.md) |
+| | [The promises under protocol 6](promise-check-16.md) |
+| | [A reading of the tests that changed after 3daae852](review-of-changed-tests-16.md) |
 | | [Two tests failed by chance](walkers-first-sample.md) |
 | | [The register depended on the order of arrival](derived-register.md) |
 | | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
