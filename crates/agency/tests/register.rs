@@ -440,8 +440,8 @@ fn a_household_that_is_closed_to_a_neighbours_stall_stays_in_the_register() {
 /// Makes the books in a folder those of version 9, and opens them again.
 fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     drop(books);
-    let downgrade =
-        "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; PRAGMA user_version = 9";
+    let downgrade = "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; DROP TABLE jobs;
+        DROP TABLE decided_kiosk_payments; PRAGMA user_version = 9";
     rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
     Books::open(&folder.path().join(FILE)).unwrap()
 }
