@@ -187,7 +187,10 @@ fn trade_goes_on_three_days_from_a_gateway_and_an_old_proof_that_nothing_explain
     let payments = get(&stall, "wallet")["payments"].as_u64().unwrap();
     drop(stall);
     let (dump, id) = (town.run("dump --data stall"), told["id"].as_str().unwrap());
-    assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250,,,,")), "{dump}");
+    // The row ends with the order's tag, if the send has one, and with no due date.
+    let send = dump.lines().find(|row| row.starts_with(id)).and_then(|row| row.strip_suffix(','));
+    let untagged = send.map(|row| row.trim_end_matches(|it: char| it.is_ascii_digit()));
+    assert!(untagged.is_some_and(|row| row.ends_with(",1250,,,applied,0,1250,,,,,")), "{dump}");
     assert!(dump.contains(&format!(",receive,,,{id},,applied,0,1250")), "{dump}");
 
     // The stall has today's root, and no record that the payer was here before it. The payer shows a proof that is three days older.
