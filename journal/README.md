@@ -474,3 +474,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The ledger could not be restored from a folder that had the books too](two-backups-in-one-folder.md) |
 | | [The console hid a twin, an order and a restore](console-leads.md) |
 | | [Keeping two records apart lost what was known of one](shared-phones.md) |
+| | [What an independent test found in the new features](finds-in-the-new-features.md) |

@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Holds that a round misses, so that a household is paid twice or a thief is paid, and a till across the upgrade."""
+
+import contextlib
+from pathlib import Path
+
+from after_recovery import restart_agency
+from agency_cases import close, final_money
+from approved_orders import ROUND, ROWS, ended, long_round, send_approval
+from books_disks import known_at_agency, paid_by
+from recalled_in_use import listed, recall_out_of_reach
+from rigs.cases import CASES, case, main
+from rigs.console import carry_list, done, register
+from rigs.old_release import stopped_mesh
+from rigs.programme import Programme
+from rigs.sales import till
+from rigs.waiting import need, poll
+
+CASES.clear()  # those of the files above
+
+
+def file_for(office: Programme, *names: str) -> str:
+    return "address,cents\n" + "".join(f"{office.address(name)},5000\n" for name in names)
+
+
+def spent_on(office: Programme, programme: str, *names: str) -> int:
+    """Pays the rows that are not held back, and returns what that has cost."""
+    known_at_agency(office)
+    before = paid_by(office, programme)
+    office.grants(file_for(office, *names), programme, "--pay", "--skip-faults", is_new_round=False).check_returncode()
+    return paid_by(office, programme) - before
+
+
+def leave_float(office: Programme, kiosk: str) -> None:
+    known_at_agency(office, kiosk)
+    office.grant([kiosk], 100_000, "Float for the valley")
+    need(lambda: final_money(office, kiosk) == 100_000, "float")
+
+
+def pay_by_hand(office: Programme, kiosk: str, name: str, cents: int, final_at: str) -> str:
+    send = office.pay(kiosk, name, cents)
+    need(lambda: office.get(final_at, f"payments/{send}").get("final"), f"kiosk's payment at {final_at}")
+    return send
+
+
+@case
+def returned_grant_is_paid_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """May's grant is recalled, and May is then paid for the household's new key. With the trigger she had collected
+    it, and the agency has given it back. With none she has had nothing, so that row is due."""
+    with Programme(binary) as office:
+        recall_out_of_reach(office, trigger, 0, "--light")
+        if trigger:
+            need(lambda: listed(office) == [(0, 0, 5000)], "her row")
+            order = {"account": office.address("late"), "heir": office.address("new"), "cents": 5000}
+            done(office, "POST returns", order)
+        again = spent_on(office, "May food", "new")
+        return again == (0 if trigger else 5000), f"May pays her new key {again}"
+
+
+@case
+def repeated_file_pays_an_heir_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """June's file is paid under a second name. With the trigger one household has replaced its phone meanwhile."""
+    with Programme(binary) as office:
+        others = ("first", "second", "third")
+        for name in ("old", "new", *others):
+            office.enrol(name)
+        known_at_agency(office, "old", "new", *others)
+        assert spent_on(office, "June", "old", *others) == 20_000
+        if trigger:
+            close(office, "old", "new")
+        again = spent_on(office, "Rations", "new" if trigger else "old", *others)
+        return again == 0, f"the second name pays {again}"
+
+
+@case
+def round_misses_a_kiosk_that_has_enrolled_nobody(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A kiosk that `kestrel certify` has certified pays June by hand. With no trigger it has enrolled somebody."""
+    with Programme(binary) as office:
+        office.kiosk("hill")
+        register(office, "household", "kiosk" if trigger else "hill")
+        known_at_agency(office, "household")
+        leave_float(office, "hill")
+        pay_by_hand(office, "hill", "household", 5000, final_at="agency")
+        again = spent_on(office, "June", "household")
+        return again == 0, f"the round pays {again} more"
+
+
+@case
+def resumed_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A kiosk pays a round's last household by hand. With the trigger that is while the agency is down in mid-round,
+    and with none before the round is proposed."""
+    with Programme(binary) as office:
+        address = office.enrol("household")
+        known_at_agency(office, "household")
+        leave_float(office, "kiosk")
+        if not trigger:
+            send = pay_by_hand(office, "kiosk", "household", 1, final_at="agency")
+        proposal = long_round(office, address)
+        with contextlib.closing(send_approval(office, ROUND, proposal)) as connection:
+            connection.getresponse().readline()
+            office.kill("agency")
+        if trigger:
+            send = pay_by_hand(office, "kiosk", "household", 1, final_at="kiosk")
+        office.start("agency", uplink=True)
+        need(lambda: office.get("agency", f"payments/{send}").get("final"), "kiosk's payment at the agency")
+        by_then = paid_by(office, "June")
+        ended(office, proposal)
+        paid = paid_by(office, "June")
+        return paid == ROWS, f"{by_then} rows are paid when the agency has the kiosk's payment, and {paid} in the end"
+
+
+@case
+def emptied_agency_pays_a_phone_that_is_reported_lost(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A replacement's record reports a lost phone. The agency restarts, with the trigger on an empty folder, and pays
+    a new round from the office's own file."""
+    with Programme(binary) as office:
+        register(office, "old", id_number="11111")
+        register(office, "new", id_number="11111", lost_phone=True)
+        known_at_agency(office, "old", "new")
+        carry_list(office)
+        assert spent_on(office, "May", "old") == 0
+        restart_agency(office, loses_disk=trigger)
+        paid = spent_on(office, "June", "old")
+        return paid == 0, f"the lost phone is paid {paid}"
+
+
+@case
+def upgrade_calls_a_paid_request_unpaid(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A request for 4.00 was paid before the upgrade. With the trigger the till had not been looked at since."""
+    with stopped_mesh(binary, "open-sales-3daae852", 1799551596) as mesh:
+        stall, key = mesh.nodes["s"], "unseen" if trigger else "seen"
+        for node in mesh["G t s"]:
+            node.start()
+        stall.ready()
+        need(lambda: "paid" in till(stall, key, 400), "till")
+        sale = poll(lambda: till(stall, key, 400), lambda it: it.get("paid") == 400, 30)
+        return sale["paid"] == 400, f"the till has counted {sale['paid']}, and advises {sale['advice']}"
+
+
+if __name__ == "__main__":
+    main()
