@@ -11,7 +11,7 @@ const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 
 const click = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).click();
 const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-const consoleOf = (rig, node, options = DESK) => rig.open(rig.run(`page --console --data ${node.data}`), options);
+const consoleOf = (rig, node, options = DESK) => rig.open(node.consoleLink, options);
 const csv = (text) => ({ name: "grants.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
 
 async function downloaded(page, name) {

@@ -10,7 +10,7 @@ test("every console says that the ledger waits for its notaries, until they are 
   const agency = await rig.phone(0, { peers: [ledger] });
   const kiosk = await rig.phone(1, { peers: [ledger] });
   await until(async () => (await kiosk.call("status")).checkpoint > 0);
-  const open = (node) => rig.open(rig.run(`page --console --data ${node.data}`));
+  const open = (node) => rig.open(node.consoleLink);
   const notice = (page, hasText) => page.locator("#notices .note", { hasText });
 
   await kiosk.stop();

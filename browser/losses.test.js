@@ -77,7 +77,7 @@ async function contestASale(t, hasStaff) {
     await agency.call("staff", { people: ["First", "Second"].map((name) => ({ name, role: "approver", ...hashed })) });
   }
   const openConsole = async (name) => {
-    const page = await rig.open(rig.run(`page --console --data ${agency.data}`), DESK);
+    const page = await rig.open(agency.consoleLink, DESK);
     if (!hasStaff) return page;
     await page.getByLabel("Name").fill(name);
     await page.getByLabel("Password").fill(PASSWORD);

@@ -63,7 +63,7 @@ export class Office {
 
   /** @param {Node} node */
   console(node) {
-    return this.rig.open(this.rig.run(`page --console --data ${node.data}`), DESK);
+    return this.rig.open(node.consoleLink, DESK);
   }
 
   /**

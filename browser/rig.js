@@ -1,12 +1,14 @@
 // Real `kestrel` processes and real Chromium, for a test. Everything that a rig starts ends with its test.
 //
 // KESTREL names the binary, CHROMIUM the browser, and SCREENSHOTS a folder in which `shot` leaves pictures.
+// PRINTED_LINKS turns `opensPrintedLinks` on for every test. One whose page must outlast a restart then fails.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { cpSync, existsSync, mkdtempSync, readFileSync, readdirSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { availableParallelism, tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -35,6 +37,8 @@ export class Rig {
   notaries = [];
   /** Whether the open pages of a node that restarts are given its new token, so that a test can go on with them. */
   handsOverTokens = true;
+  /** Whether pages are opened by the links that nodes print, or else at the API's address, as the Android app opens them. */
+  opensPrintedLinks = Boolean(process.env.PRINTED_LINKS);
   /** By key file, the data folders that it has had. */
   foldersOfKey = {};
   #processes = [];
@@ -160,6 +164,11 @@ function ownAddress() {
   return `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}:${randomInt(20_000, 30_000)}`;
 }
 
+async function isFree(address) {
+  const server = createServer().listen(address.split(":")[1]);
+  return once(server, "listening").then(() => once(server.close(), "close"), () => false);
+}
+
 /** A phone or a ledger. */
 export class Node {
   at = ownAddress();
@@ -189,6 +198,14 @@ export class Node {
     this.#asStopped ??= this.#changeTimes();
   }
 
+  /** Restarts it on 127.0.0.1, where a node is by default. Its port is below those that the system and `ownAddress` give out. */
+  async moveToLocalhost(peers) {
+    await this.stop();
+    do this.at = `127.0.0.1:${randomInt(10_000, 20_000)}`;
+    while (!(await isFree(this.at)));
+    return this.start(peers);
+  }
+
   /** After anything has been done to the data folder, this stages the worst restore, which takes the guard too. */
   #loseGuardUnlessRestarted() {
     const key = this.command.match(/--key (\S+)/)[1];
@@ -208,7 +225,17 @@ export class Node {
 
   /** The link to its page. */
   get link() {
-    return this.rig.run(`page --data ${this.data}`);
+    return this.#linkFrom("page");
+  }
+
+  get consoleLink() {
+    return this.#linkFrom("page --console");
+  }
+
+  #linkFrom(command) {
+    const link = new URL(this.rig.run(`${command} --data ${this.data}`));
+    if (!this.rig.opensPrintedLinks) link.host = this.at;
+    return link.href;
   }
 
   get token() {

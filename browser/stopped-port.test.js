@@ -10,8 +10,11 @@ import { AT_ONCE, Rig, sees, until } from "./rig.js";
 async function stopped(t) {
   const rig = new Rig(t);
   rig.handsOverTokens = false;
+  rig.opensPrintedLinks = true;
   rig.forge(["0,all,0,1,5000,1"], [1]);
   const resident = await rig.phone(1);
+  // Only at the usual address does each start serve the page on the same port, where a program can wait for it.
+  await resident.moveToLocalhost();
   const page = await rig.open(resident.link);
   await sees(page, ".total", "50.00");
   await resident.stop();
@@ -40,6 +43,9 @@ async function squat(node, visit, script = "") {
 
 const storedIn = (page) => page.evaluate(() => [localStorage, sessionStorage].flatMap(Object.values));
 const ask = (node, token) => fetch(`http://${node.at}/v1/status`, { headers: { Authorization: `Bearer ${encodeURI(token)}` } });
+
+const WORKER = 'onfetch = (event) => event.respondWith(new Response("mine"));';
+const installWorker = (page) => page.evaluate(() => navigator.serviceWorker.register("/worker.js").then(() => navigator.serviceWorker.ready));
 
 async function assertUseless(node, secrets) {
   for (const secret of secrets) assert.equal((await ask(node, secret)).status, 401);
@@ -89,15 +95,31 @@ describe("a program on a stopped node's port", { concurrency: AT_ONCE }, () => {
     await openLink(await page.context().newPage(), resident);
   });
 
-  // An open bug. A service worker answers for the whole address, before the node is asked.
-  test("expected to fail: leaves no service worker that gets the new link", async (t) => {
+  test("leaves no service worker that gets the new link", async (t) => {
     const { resident, page } = await stopped(t);
-    const install = async () => {
-      await page.reload();
-      await page.evaluate(() => navigator.serviceWorker.register("/worker.js").then(() => navigator.serviceWorker.ready));
-    };
-    await squat(resident, install, 'onfetch = (event) => event.respondWith(new Response("mine"));');
-    await page.goto(resident.link);
-    assert.ok((await page.evaluate(() => location.hash)).includes(resident.token), "the bug is fixed: use `openLink`");
+    await squat(resident, () => page.reload().then(() => installWorker(page)), WORKER);
+    await openLink(page, resident);
   });
+
+  for (const address of ["127.0.0.1", "another loopback address"]) {
+    test(`gets no token by a service worker at the API's address, on ${address}`, async (t) => {
+      const rig = new Rig(t);
+      rig.handsOverTokens = false;
+      rig.opensPrintedLinks = true;
+      rig.forge(["0,all,0,1,5000,1"], [1]);
+      const resident = await rig.phone(1);
+      if (address === "127.0.0.1") await resident.moveToLocalhost();
+      const page = await rig.open("about:blank");
+      await resident.stop();
+      await squat(resident, () => page.goto(`http://${resident.at}/`).then(() => installWorker(page)), WORKER);
+      const visited = [];
+      page.on("framenavigated", (frame) => visited.push(frame.url()));
+      // This browser is new, so it goes to that address once for what earlier releases stored.
+      await page.goto(resident.link, { waitUntil: "commit" });
+      await sees(page, "body", "mine");
+      const exposed = [...visited.filter((url) => url.includes(resident.at)), ...(await storedIn(page))];
+      assert.ok(exposed.length > 0 && !exposed.join().includes(resident.token));
+      await openLink(page, resident);
+    });
+  }
 });

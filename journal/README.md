@@ -445,6 +445,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Overruling one of the guard's waits ended too much, or too little](guard-overrules.md) |
 | | [A wallet waited for good for a receive that had never left it](guard-unsent-receives.md) |
 | B23 | [A page's renewal key let another program spend after a restart](b23-page-secrets.md) |
+| B23 | [A service worker could read the next link](page-origin.md) |
 | | [A kiosk that knew less overruled what a stall held](kiosks-that-knew-less.md) |
 | | [A killed backup could not be opened, and `postings` printed a damaged sum](ledger-tools-trusted-the-file.md) |
 | | [An old folder raised the limit of a service](limit-of-a-service.md) |

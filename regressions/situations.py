@@ -135,6 +135,8 @@ def one_person_mints_and_pays(binary, trigger):
                 is_harmless = path[4:].split("/")[0] in ("session", "qr", "request", "orders", "peers")
                 # It only reads blocks, as GET export/evidence does, and is a POST because its question is large.
                 is_harmless |= path == "/v1/export/range"
+                # It keeps what a browser would keep, and the node gives that no meaning.
+                is_harmless |= path == "/v1/page-storage"
                 lines = [f"{method.upper()} {path[4:]}" for method in item if method != "get" and not is_harmless]
                 passed += [
                     line for line in lines if call(office, line.replace("{", "").replace("}", ""), {}).status != 403

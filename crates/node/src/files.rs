@@ -13,7 +13,7 @@ use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Token;
+use crate::api::{Token, page_host};
 
 /// A file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -132,12 +132,40 @@ pub(crate) fn write_token(data: &Path) -> Result<Token, BadFile> {
 }
 
 /// Writes `api-address`, by which commands find a running node.
-pub(crate) fn write_api_address(data: &Path, mut address: SocketAddr) -> Result<(), BadFile> {
+pub(crate) fn write_api_address(data: &Path, address: SocketAddr) -> Result<(), BadFile> {
+    let path = data.join("api-address");
+    at(&path, || overwrite(&path, 0o666, reachable(address).to_string().as_bytes()))
+}
+
+/// Where this machine reaches a socket that is bound to `address`.
+pub(crate) fn reachable(mut address: SocketAddr) -> SocketAddr {
     if address.ip().is_unspecified() {
         address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
     }
-    let path = data.join("api-address");
-    at(&path, || overwrite(&path, 0o666, address.to_string().as_bytes()))
+    address
+}
+
+/// Writes `page-port`, which is `none` if the pages have no [host name of their own](crate::api::page_host).
+pub(crate) fn write_page_port(data: &Path, port: Option<u16>) -> Result<(), BadFile> {
+    let path = data.join("page-port");
+    let text = port.map_or("none".into(), |port| port.to_string());
+    at(&path, || match overwrite(&path, 0o666, text.as_bytes()) {
+        // A full disk has no room for a new file, and must not keep the node from starting.
+        Err(error) if fs::read(&path).unwrap_or_default().is_empty() => {
+            tracing::warn!(%error, "page-port cannot be written, so no link to the page can be printed");
+            Ok(())
+        }
+        written => written,
+    })
+}
+
+/// The `HOST:PORT` for a link to the pages, given what [`read_api`] has just returned.
+pub fn read_page_address(data: &Path, api_address: &str, token: &str) -> Result<String, BadFile> {
+    let path = data.join("page-port");
+    at(&path, || match fs::read_to_string(&path)?.as_str() {
+        "none" => Ok(api_address.into()),
+        port => Ok(format!("{}:{}", page_host(token), port.parse::<u16>().map_err(io::Error::other)?)),
+    })
 }
 
 /// Writes a small file in place. It is not emptied first, since a full disk may not give that room back.

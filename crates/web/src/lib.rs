@@ -7,6 +7,7 @@
 //! | `assets/common` | what all pages share: the frame, the look, calls with the token, texts, icons, QR codes |
 //! | `assets/locales/LANGUAGE` | every text, in Fluent |
 //! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
+//! | `assets/move` | takes what a browser has stored at the API's address to the wallet's page |
 //! | `assets/join` | the first-run page; its calls are in `src/join.rs` |
 //! | `assets/console` | the page of the agency, the ledger and a kiosk; its calls are in `src/console` |
 //! | `assets/sim` | the simulator's page; its calls are in `src/sim` |

@@ -37,8 +37,9 @@ impl Api {
     }
 
     /// The link that opens its page.
-    pub fn page(&self) -> String {
-        kestrel_web::link(&self.address, &self.token)
+    pub fn page(&self) -> Result<String> {
+        let address = files::read_page_address(&self.data, &self.address, &self.token);
+        Ok(kestrel_web::link(address.context("the page's port is not known: restart the node")?, &self.token))
     }
 
     /// Gets `/v1/PATH`.

@@ -143,15 +143,15 @@ pub fn run(command: Command) -> Result<()> {
         Command::Overrule { yes, node } => node.show(|api| overrule(api, yes), words::overruled),
         Command::Standing { address, node } => node.show(|api| standing(api, address), words::standing),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
-        Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
-        Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/?", "/console?", 1)),
+        Command::Page { data, console: false } => print(&Api::of(&data)?.page()?),
+        Command::Page { data, console: true } => print(&Api::of(&data)?.page()?.replacen("/?", "/console?", 1)),
     }
 }
 
 /// Tells a person who has just started a node where its page is. A log must not hold the token.
 pub fn offer_page(data: &Path) -> Result<()> {
     if std::io::stderr().is_terminal() {
-        eprintln!("Its page: {}", Api::of(data)?.page());
+        eprintln!("Its page: {}", Api::of(data)?.page().unwrap_or_else(|error| format!("{error:#}")));
     }
     Ok(())
 }

@@ -167,6 +167,9 @@ fn the_description_is_true() {
     assert_eq!(api.get("wallet/overrule", 200)["last_known_payment"]["id"], id);
     api.post("wallet/overrule", json!({ "confirm": false }), 422);
     assert_eq!(api.post("wallet/overrule", json!({ "confirm": true }), 200)["overruled"], Value::Null);
+    let stored = json!({ "entries": { "a": "1" } });
+    api.check(api.request("patch /v1/page-storage").json(&stored), 200);
+    assert_eq!(api.get("page-storage", 200), stored);
     examine_requests(&mut api);
     office::examine_the_pin(&mut api);
     examine_codes(&mut api, &Examiner::new(neighbour.clone(), town.read("stall/api-token")), &id);

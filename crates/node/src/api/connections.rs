@@ -1,8 +1,10 @@
 //! Accepting connections. Anybody can reach the port, so what a caller with no token can hold is bounded.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -28,10 +30,15 @@ struct Connection {
 }
 
 /// Serves for ever.
-pub async fn serve(listener: TcpListener, routes: Router, token: Arc<Token>) -> ! {
+pub async fn serve(mut listeners: Vec<TcpListener>, routes: Router, token: Arc<Token>) -> ! {
     let mut strangers: VecDeque<Connection> = VecDeque::new();
     loop {
-        let accepted = listener.accept().await;
+        // Each takes its turn at being asked first.
+        listeners.rotate_left(1);
+        let accepted = poll_fn(|cx| {
+            listeners.iter().map(|listener| listener.poll_accept(cx)).find(Poll::is_ready).unwrap_or(Poll::Pending)
+        })
+        .await;
         strangers.retain(|it| !it.task.is_finished() && !it.has_shown_token.load(Ordering::Relaxed));
         // An error is most likely a lack of descriptors.
         if (accepted.is_err() || strangers.len() >= MOST_STRANGERS)

@@ -12,8 +12,8 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-use super::Token;
 use super::problem::{MEDIA_TYPE, Problem};
+use super::{Token, page_origin};
 
 /// A page may load from this node and talk to it, and nothing else. No inline script or style runs, and no other
 /// site may frame it to steal a tap.
@@ -78,7 +78,9 @@ fn refuse_other_sites(headers: &HeaderMap, on_loopback: bool) -> Result<(), &'st
 fn is_this_machine(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
         let name = authority.host();
-        name.eq_ignore_ascii_case("localhost") || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+        name.eq_ignore_ascii_case("localhost")
+            || name.ends_with(page_origin::DOMAIN)
+            || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
     })
 }
 

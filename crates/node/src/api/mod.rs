@@ -6,6 +6,8 @@ mod connections;
 mod describe;
 mod guard;
 mod metrics;
+mod page_origin;
+pub(crate) mod page_storage;
 mod payments;
 mod peers;
 mod port;
@@ -23,6 +25,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kestrel_phone::{Peers, Phone};
 pub use kestrel_phone::{await_witness, hash_of_key, minute};
+pub use page_origin::page_host;
 pub use payments::seconds_to_wait;
 pub use port::Port;
 pub use problem::Problem;
@@ -56,6 +59,11 @@ impl Site {
 
     /// Serves for ever.
     pub async fn serve(self, listener: TcpListener, token: Token) -> io::Result<()> {
+        self.serve_all(listener, Vec::new(), token).await
+    }
+
+    /// The same, on the page's listeners too.
+    async fn serve_all(self, listener: TcpListener, mut others: Vec<TcpListener>, token: Token) -> io::Result<()> {
         let token = Arc::new(token);
         let (calls, description) = self.calls.split_for_parts();
         let calls = if let Some(gate) = self.gate { gate(calls) } else { calls };
@@ -67,8 +75,9 @@ impl Site {
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))
             .layer(middleware::from_fn_with_state(listener.local_addr()?.ip().is_loopback(), guard::surround));
+        others.push(listener);
         // This builds every route once, where each request would otherwise do so on the thread that carries the links.
-        connections::serve(listener, routes.with_state(()), token).await
+        connections::serve(others, routes.with_state(()), token).await
     }
 }
 

@@ -1,5 +1,6 @@
 // Calls to the process that served this page.
 
+import { passScreenOn, takePassedScreen } from "./origins.js";
 import { withPin } from "./pin.js";
 
 const ANSWER_WITHIN_MS = 20_000;
@@ -10,12 +11,14 @@ const ANSWER_WITHIN_MS = 20_000;
 // the stored one only after the process has accepted it.
 const inLink = () => new URLSearchParams(location.hash.slice(1)).get("token");
 let offered = /^[!-~]{1,256}$/.test(inLink() ?? "") ? inLink() : null;
+const passedScreen = takePassedScreen();
 if (inLink() !== null) {
   // A tab that a restart has locked returns to its screen, such as a till in mid-sale.
-  history.replaceState(null, "", location.pathname + (sessionStorage.getItem("locked-at") ?? ""));
+  history.replaceState(null, "", location.pathname + (sessionStorage.getItem("locked-at") ?? passedScreen));
   sessionStorage.removeItem("locked-at");
 }
 if (offered && !sessionStorage.getItem("token")) sessionStorage.setItem("token", offered);
+addEventListener("beforeunload", () => passScreenOn(sessionStorage.getItem("locked-at")));
 addEventListener("hashchange", () => inLink() !== null && location.reload());
 
 /**

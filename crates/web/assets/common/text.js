@@ -2,6 +2,7 @@
 
 import { FluentBundle, FluentResource } from "../vendor/fluent.js";
 import { h } from "./dom.js";
+import { changeSetting, setting } from "./origins.js";
 
 const LANGUAGES = {
   en: { name: "English", dir: "ltr" },
@@ -9,7 +10,7 @@ const LANGUAGES = {
   ar: { name: "العربية", dir: "rtl" },
 };
 
-const wishes = [localStorage.getItem("language"), ...navigator.languages];
+const wishes = [setting("language"), ...navigator.languages];
 const locale = wishes.find((wish) => wish && Object.hasOwn(LANGUAGES, wish.split("-")[0])) ?? "en";
 const language = locale.split("-")[0];
 const bundle = new FluentBundle(locale);
@@ -108,7 +109,7 @@ export function toCents(typed) {
 /** A button for each other language, in that language. */
 export function languageButtons() {
   const choose = (code) => () => {
-    localStorage.setItem("language", code);
+    changeSetting("language", code);
     location.reload();
   };
   const others = Object.entries(LANGUAGES).filter(([code]) => code !== language);

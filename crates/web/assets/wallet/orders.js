@@ -5,6 +5,7 @@
 
 import { callOnce } from "../common/api.js";
 import { randomKey, recall, remember, state } from "./state.js";
+import { saved } from "./storage.js";
 
 const KEPT_MS = 24 * 3600_000;
 // A wallet on a restored disk has forgotten which requests it has paid.
@@ -53,8 +54,14 @@ export function draft(to, amount, request, words) {
 }
 
 /** Calls `/v1/PATH` with an order. */
-export const submit = (path, { key, to, amount, request, words }, distinct_from) =>
+const submit = (path, { key, to, amount, request, words }, distinct_from) =>
   callOnce(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } });
+
+/** Pays an order. It is saved first, so that it is not forgotten if the node stops before it answers. */
+export async function sign(order, distinctFrom) {
+  await saved();
+  return submit("payments", order, distinctFrom);
+}
 
 /**
  * What became of an order, with nothing signed: `{ id }` if it was paid, `{ earlier }` if that payment may be it, or

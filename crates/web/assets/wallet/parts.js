@@ -57,8 +57,11 @@ export function stageOf(payment) {
 
 /** What the owner calls an account. A name never comes from a request, where anybody could claim any. */
 export function nameOf(address) {
-  return address === state.wallet.agency ? t("agency") : (recall("names", {})[address] ?? shorten(address));
+  return address === state.wallet.agency ? t("agency") : givenName(address) || shorten(address);
 }
+
+/** Each name is stored by itself, so that one browser does not overwrite another's. Earlier releases stored them together. */
+export const givenName = (address) => recall(`name ${address}`, null) ?? recall("names", {})[address];
 
 export const faceOf = (address) => (address === state.wallet.agency ? h("span.face.agency", {}, icon("agency")) : face(address));
 

@@ -5,7 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { withPin } from "../common/pin.js";
 import { explain, money, t, when } from "../common/text.js";
-import { draft, forget, hasTriedRequest, orderOf, outcome, submit, unanswered, update } from "./orders.js";
+import { draft, forget, hasTriedRequest, orderOf, outcome, sign, unanswered, update } from "./orders.js";
 import { amountForm, ARM_MS, faceOf, heading, nameOf, person, to } from "./parts.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, state } from "./state.js";
@@ -145,7 +145,7 @@ export function confirm({ key }, { watch, left }) {
       const tries = (orderOf(order.key) ?? order).tries + 1;
       order = update(order, { tries, time: Date.now(), isSeen: false, isCancelled: false, request: request ?? order.request, words: words.value.trim() });
       try {
-        return await submit("payments", order, earlier);
+        return await sign(order, earlier);
       } catch (error) {
         // Any other try, from this tab or another, still counts.
         if (isRefusal(error)) order = update(order, { tries: (orderOf(order.key) ?? order).tries - 1 });

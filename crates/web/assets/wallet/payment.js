@@ -7,11 +7,11 @@ import { ago, dateOf, explain, money, payersDateOf, t, when } from "../common/te
 import { debtNotices, nextStep } from "./debts.js";
 import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
-import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, stageOf, to } from "./parts.js";
+import { givenName, heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, stageOf, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { servePayment } from "./serving.js";
-import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
+import { oneAtATime, remember, SILENCE_MS, state } from "./state.js";
 import { fetchSale } from "./till.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
@@ -298,9 +298,9 @@ const rejection = (payment) => [
 ];
 
 function nameForm(address, refresh) {
-  const input = h("input", { value: recall("names", {})[address], maxlength: 24, autocomplete: "off" });
+  const input = h("input", { value: givenName(address), maxlength: 24, autocomplete: "off" });
   input.addEventListener("input", () => {
-    remember("names", { ...recall("names", {}), [address]: input.value.trim() || undefined });
+    remember(`name ${address}`, input.value.trim());
     refresh();
   });
   return [h("label.stack", {}, h("b", {}, t("name-them")), input), h("p.code.soft", {}, address)];

@@ -3,6 +3,7 @@
 // A stream would hold one of the six connections that a browser opens to a host, so six tabs could make no other call.
 
 import { call } from "../common/api.js";
+import { loadStorage, store } from "./storage.js";
 
 const POLL_MS = 200;
 const RETRY_MS = 1000;
@@ -34,6 +35,7 @@ async function follow(onAnswer) {
     const news = await call(`changes?since=${cursor}`).catch(lose);
     clearTimeout(silence);
     if (!news) continue;
+    if (!state.wallet && !(await loadStorage(news.wallet.address).then(() => true, lose))) continue;
     const isReset = news.reset || state.trouble;
     const hasChanged = JSON.stringify(news.wallet) !== JSON.stringify(state.wallet);
     [cursor, state.wallet, state.trouble] = [news.cursor, news.wallet, null];
@@ -76,15 +78,14 @@ export function oneAtATime(job, left, onFailure) {
   return run;
 }
 
-/** Something small that this browser remembers for this wallet. */
+/** Something small that the page remembers for this wallet. */
 export function recall(name, otherwise) {
   return JSON.parse(localStorage.getItem(`${name} ${state.wallet.address}`)) ?? otherwise;
 }
 
 /** Changes that. Null forgets it. */
 export function remember(name, value) {
-  if (value === null) localStorage.removeItem(`${name} ${state.wallet.address}`);
-  else localStorage.setItem(`${name} ${state.wallet.address}`, JSON.stringify(value));
+  store(`${name} ${state.wallet.address}`, value === null ? null : JSON.stringify(value));
 }
 
 export const randomKey = () => Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join("-");

@@ -57,7 +57,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         ) => Needs::Viewer,
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
-        (_, "export/range") => Needs::Nothing,
+        (_, "export/range" | "page-storage") => Needs::Nothing,
         (_, "wallet/pin" | "books/restore") => Needs::Approver,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check" | "cash-outs/check") => Needs::DryRun,

@@ -54,9 +54,11 @@ pub fn site(phone: Phone) -> Site {
         .routes(routes!(debts::contest))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
-    crate::page("wallet")
-        .merge(crate::qr::site())
-        .merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
+    crate::page("wallet").merge(crate::qr::site()).merge(Site {
+        calls: calls.with_state(Arc::new(wallet)),
+        open: crate::assets::index("/move", "move"),
+        gate: None,
+    })
 }
 
 struct Wallet {
