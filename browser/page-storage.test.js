@@ -125,6 +125,14 @@ describe("the page's storage", { concurrency: AT_ONCE }, () => {
     await assertRetryIsFound(purse, { stall, resident }, "Rice");
   });
 
+  test("the visit to the API's address returns to the screen that it left, as after joining", async (t) => {
+    const { rig, resident } = await shop(t);
+    const purse = await rig.open(new URL("/origins.json", resident.link).href);
+    await purse.evaluate((token) => sessionStorage.setItem("token", token), resident.token);
+    await purse.goto(new URL("/#/pin?first=1", resident.link).href);
+    await sees(purse, ".note.good", "You have joined");
+  });
+
   test("another site's link stores no order", async (t) => {
     const { rig, stall, resident } = await shop(t);
     const purse = await rig.open(resident.link);

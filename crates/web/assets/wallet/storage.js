@@ -73,7 +73,8 @@ async function moveOnce(wallet) {
   const done = `moved-${wallet}`;
   if (location.hash.startsWith(MOVED)) {
     const moved = location.hash.slice(MOVED.length);
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + (sessionStorage.getItem("moved-from") ?? ""));
+    sessionStorage.removeItem("moved-from");
     if (!takeMoved(moved, wallet)) return;
     // If the node does not get it now, the next start fetches it again.
     await saved().then(() => changeSetting(done, "yes"), () => {});
@@ -82,6 +83,7 @@ async function moveOnce(wallet) {
   } else if (!setting(done) && !localStorage.getItem("ticket")) {
     const [{ ofApi }, ticket] = [await origins(), crypto.randomUUID()];
     localStorage.setItem("ticket", ticket);
+    sessionStorage.setItem("moved-from", location.hash);
     location.replace(`${ofApi}/move#${ticket}`);
   } else {
     return;
