@@ -198,10 +198,10 @@ export class Node {
     this.#asStopped ??= this.#changeTimes();
   }
 
-  /** Restarts it on 127.0.0.1, where a node is by default. Its port is below those that the system and `ownAddress` give out. */
+  /** Restarts it on 127.0.0.1, where a node is by default. Its port is below `ownAddress`'s, and above those that browsers refuse. */
   async moveToLocalhost(peers) {
     await this.stop();
-    do this.at = `127.0.0.1:${randomInt(10_000, 20_000)}`;
+    do this.at = `127.0.0.1:${randomInt(11_000, 20_000)}`;
     while (!(await isFree(this.at)));
     return this.start(peers);
   }
