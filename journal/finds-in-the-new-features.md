@@ -1,6 +1,6 @@
 # What an independent test found in the new features
 
-The features of 0.3 were tried on real processes, by the documents alone. Each find is a case in `regressions/new_features.py`, with a control. None was traced.
+The features of 0.3 were tried on real processes, by the documents alone. Each find is a case in `regressions/new_features.py`, with a control. The first is [fixed](served-once.md#requests-from-before-the-upgrade).
 
 | Find | Case |
 |---|---|

@@ -28,3 +28,8 @@ A request stores one number, that of the next arrival. That replaced its count o
 A full disk now gets an error in place of "Hand it over". A tab that crashes loses its key, and then says "Earlier sale" with the time.
 
 **What remains.** An old disk and a new browser together forget an answer, as they forget the receive.
+
+## Requests from before the upgrade
+We first ignored what an old request had recorded, and took every payment with no arrival for an old one. So a request that was paid while its till was closed stayed unpaid for good, and the payer's wallet refused to pay again.
+Such a request is now judged by its own records: the count of claims, and the sends that were waiting. Giving old claims an arrival would have been shorter, but each would then get a fresh "Hand it over".
+The payment counts, and the page calls it an earlier sale, since a screen may have shown it.

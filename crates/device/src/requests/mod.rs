@@ -137,16 +137,17 @@ impl<D: Disk> Device<D> {
         let id = view.id_of(number);
         let names = self.note(&id).and_then(|note| note.request);
         let is_for_request = names == Some(request) || repays_a_part;
-        let arrived = owner.arrived(&id);
-        let is_since_opening = arrived.is_some_and(|arrived| arrived.number >= opening.first_arrival);
-        let came_while_catching_up = arrived.is_some_and(|arrived| arrived.was_catching_up);
+        let (arrived, rank) = (owner.arrived(&id), owner.own_claims().rank(&id));
+        let is_since_opening = self.requests.open.came_after(opening, &id.hash, arrived.map(|it| it.number), rank);
+        // Up to folder format 10 that was not recorded, so it may have.
+        let came_while_catching_up = arrived.is_none_or(|arrived| arrived.was_catching_up);
         let is_rejected = entry.state.stage() == Stage::Rejected;
         // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
         let leaves_no_trace = is_rejected && entry.state.moved == 0;
         let may_be_accepted = owner.may_have_accepted_before(view, &id);
         // An earlier run may have offered its day in this very request, and only the date then speaks against it.
         let may_have_offered_day = opening.is_from_earlier_run && payment.minute.and_then(Day::of_send).is_some();
-        let is_claimed_elsewhere = payment.claimed_at.is_some() && owner.own_claims().rank(&id).is_none();
+        let is_claimed_elsewhere = payment.claimed_at.is_some() && rank.is_none();
         let was_claimed_before = is_claimed_elsewhere || may_be_accepted && !may_have_offered_day;
         let needs_name = leaves_no_trace || came_while_catching_up;
         let novelty = if !is_since_opening || was_claimed_before || needs_name && !is_for_request {

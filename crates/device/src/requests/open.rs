@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 const MOST_OPEN: usize = 20_480;
 const KEPT_OPEN: usize = 16_384;
 
+/// So many payments go into one [`Fact::Unclaimed`].
+const UNCLAIMED_IN_A_RECORD: usize = 256;
+
 type Record = (RequestName, Fact);
 
 /// Something that was so when a request was opened.
@@ -19,7 +22,7 @@ type Record = (RequestName, Fact);
 enum Fact {
     /// The wallet was catching up.
     CatchingUp,
-    /// Up to folder format 10, the payments that had come and were unclaimed. It is ignored.
+    /// Up to folder format 10, the payments that had come and were unclaimed, besides those of earlier requests.
     Unclaimed(Vec<Hash>),
     /// Up to folder format 10, how many payments the wallet log had claimed.
     Claims(usize),
@@ -43,6 +46,8 @@ pub(super) struct Opening {
     serial: u64,
     /// See [`Fact::FirstArrival`].
     pub first_arrival: u64,
+    /// See [`Fact::Claims`]. A request that has this was opened before any arrival had a number.
+    claims: Option<usize>,
     /// See [`Fact::CatchingUp`].
     pub was_catching_up: bool,
     pub is_from_earlier_run: bool,
@@ -56,6 +61,8 @@ pub(super) struct OpenRequests<F> {
     /// Oldest first. A device that has never opened a request has no such file.
     log: Option<RecordLog<F>>,
     openings: BTreeMap<RequestName, Opening>,
+    /// The payments of each [`Fact::Unclaimed`], with the serial of the first request that found them so.
+    unclaimed: BTreeMap<Hash, u64>,
     last_serial: u64,
 }
 
@@ -63,7 +70,8 @@ impl<F: File> OpenRequests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
         let file_name = format!("requests-{owner}.log");
         let records = RecordLog::read::<Record>(disk, &file_name)?.sound;
-        let mut requests = Self { file_name, log: None, openings: BTreeMap::new(), last_serial: 0 };
+        let mut requests =
+            Self { file_name, log: None, openings: BTreeMap::new(), unclaimed: BTreeMap::new(), last_serial: 0 };
         for record in records {
             requests.take_in(record);
         }
@@ -76,6 +84,7 @@ impl<F: File> OpenRequests<F> {
             Opening {
                 serial: self.last_serial,
                 first_arrival: u64::MAX,
+                claims: None,
                 was_catching_up: false,
                 is_from_earlier_run: true,
                 sale: None,
@@ -84,9 +93,12 @@ impl<F: File> OpenRequests<F> {
         });
         match fact {
             Fact::CatchingUp => opening.was_catching_up = true,
-            Fact::Unclaimed(_) => {}
-            // What was unclaimed at the upgrade arrives while the wallet catches up, and is then for the owner to count.
-            Fact::Claims(_) => (opening.first_arrival, opening.was_catching_up) = (0, true),
+            Fact::Unclaimed(sends) => {
+                for send in sends {
+                    self.unclaimed.entry(send).or_insert(opening.serial);
+                }
+            }
+            Fact::Claims(count) => (opening.first_arrival, opening.claims) = (0, Some(count)),
             Fact::FirstArrival(number) => opening.first_arrival = number,
             Fact::Sale(sale) => opening.sale = Some(sale),
         }
@@ -94,6 +106,15 @@ impl<F: File> OpenRequests<F> {
 
     pub fn get(&self, name: RequestName) -> Option<&Opening> {
         self.openings.get(&name)
+    }
+
+    /// Whether a payment reached this disk after a request was opened. `arrival` is the number of its arrival, and `rank`
+    /// its place among the wallet log's claims.
+    pub fn came_after(&self, opening: &Opening, send: &Hash, arrival: Option<u64>, rank: Option<usize>) -> bool {
+        let has_arrived_since = arrival.is_some_and(|number| number >= opening.first_arrival);
+        let Some(claims) = opening.claims else { return has_arrived_since };
+        let was_waiting = self.unclaimed.get(send).is_some_and(|serial| *serial <= opening.serial);
+        !was_waiting && rank.map_or(has_arrived_since, |rank| rank >= claims)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,8 +138,15 @@ impl<F: File> OpenRequests<F> {
     ) -> io::Result<()> {
         self.last_serial += 1;
         let serial = self.last_serial;
-        let opening =
-            Opening { serial, first_arrival, was_catching_up, is_from_earlier_run: false, sale, is_in_use: true };
+        let opening = Opening {
+            serial,
+            first_arrival,
+            claims: None,
+            was_catching_up,
+            is_from_earlier_run: false,
+            sale,
+            is_in_use: true,
+        };
         let records = opening.records(name);
         self.openings.insert(name, opening);
         self.write(disk, &records)
@@ -147,7 +175,20 @@ impl<F: File> OpenRequests<F> {
         for name in names.drain(..names.len() - KEPT_OPEN) {
             self.openings.remove(&name);
         }
-        names.into_iter().flat_map(|name| self.openings[&name].records(name)).collect()
+        let oldest = self.openings[&names[0]].serial;
+        let mut by_serial = BTreeMap::<u64, Vec<Hash>>::new();
+        for (send, serial) in &self.unclaimed {
+            by_serial.entry(oldest.max(*serial)).or_default().push(*send);
+        }
+        let mut records = Vec::new();
+        for name in names {
+            let opening = &self.openings[&name];
+            let unclaimed = by_serial.remove(&opening.serial).filter(|_| opening.claims.is_some()).unwrap_or_default();
+            records
+                .extend(unclaimed.chunks(UNCLAIMED_IN_A_RECORD).map(|sends| (name, Fact::Unclaimed(sends.to_vec()))));
+            records.extend(opening.records(name));
+        }
+        records
     }
 }
 
@@ -157,7 +198,7 @@ impl Opening {
         if self.was_catching_up {
             facts.push(Fact::CatchingUp);
         }
-        facts.push(Fact::FirstArrival(self.first_arrival));
+        facts.push(self.claims.map_or(Fact::FirstArrival(self.first_arrival), Fact::Claims));
         facts.into_iter().map(|fact| (name, fact)).collect()
     }
 }
@@ -190,13 +231,23 @@ mod tests {
     }
 
     #[test]
-    fn a_request_of_folder_format_10_stays_open_and_counts_nothing_by_itself_that_came_before_the_upgrade() {
-        let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
-        let old = [(name(0), Fact::Unclaimed(vec![Hash([1; 32])])), (name(0), Fact::Claims(3))];
-        OpenRequests::read(&mut disk, &owner).unwrap().write(&mut disk, &old).unwrap();
-        let requests = OpenRequests::read(&mut disk, &owner).unwrap();
-        let opening = requests.get(name(0)).unwrap();
-        assert_eq!((opening.first_arrival, opening.was_catching_up), (0, true));
+    fn a_request_of_folder_format_10_knows_which_payments_came_after_it_also_once_older_ones_are_closed() {
+        let (waiting, other) = (Hash([1; 32]), Hash([2; 32]));
+        for count in [2, MOST_OPEN] {
+            let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
+            let mut old = vec![(name(0), Fact::Unclaimed(vec![waiting]))];
+            old.extend((0..count).map(|index| (name(index), Fact::Claims(3))));
+            OpenRequests::read(&mut disk, &owner).unwrap().write(&mut disk, &old).unwrap();
+            OpenRequests::read(&mut disk, &owner).unwrap().open(&mut disk, name(count), 0, false, None).unwrap();
+            let requests = OpenRequests::read(&mut disk, &owner).unwrap();
+            assert_eq!(requests.get(name(0)).is_some(), count < MOST_OPEN);
+            let opening = requests.get(name(count - 1)).unwrap();
+            let came_after = |send, arrival, rank| requests.came_after(opening, send, arrival, rank);
+            assert!(came_after(&other, None, Some(3)) && came_after(&other, Some(0), None));
+            assert!(!came_after(&other, None, Some(2)) && !came_after(&other, None, None));
+            assert!(!came_after(&waiting, None, Some(3)) && !came_after(&waiting, Some(0), None));
+            assert!(!requests.came_after(requests.get(name(count)).unwrap(), &other, None, Some(3)));
+        }
     }
 
     #[test]
