@@ -89,8 +89,11 @@ fn a_restored_wallet_lists_rejected_payments_both_ways_and_never_denies_them() {
             assert!(!asks || !rejected.iter().any(|send| denies(mesh, send)));
             rejected.iter().all(|send| mesh[WALLET].payment(send) == Some(Judgement::DEAD))
         });
-        let never_signed = BlockId { hash: rejected[1].hash, ..rejected[0] };
+        let never_signed = BlockId { hash: rejected[0].hash, ..rejected[1] };
         mesh.within(30, |mesh| denies(mesh, &never_signed));
+        // A lost disk may have signed an id of her own account, and nobody in reach need know of it.
+        let unheld = BlockId { hash: rejected[1].hash, ..rejected[0] };
+        mesh.throughout(30, |mesh| !denies(mesh, &unheld));
     }
 }
 
