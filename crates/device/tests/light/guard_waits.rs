@@ -90,13 +90,20 @@ fn a_guard_that_a_kill_has_left_behind_the_wallet_log_catches_up_at_the_start() 
 }
 
 #[test]
-fn a_write_of_the_guard_that_has_failed_is_repeated() {
+fn a_write_of_the_guard_that_has_failed_stops_the_node_and_is_repeated_at_the_next_start() {
     let (mut mesh, guard) = guarded("LGll");
-    guard.set_fuse(Some(0));
     pay_stall(&mut mesh);
-    guard.set_fuse(None);
     mesh.join(OWNER, STALL);
-    mesh.wait(1);
+    mesh.wait(10);
+    guard.set_fuse(Some(0));
+    let (order, now) = (mesh.order(STALL, 700), mesh.uptime(OWNER));
+    let send = mesh[OWNER].pay(&order).unwrap();
+    assert!(mesh[OWNER].flush(now).is_err(), "a block leaves that the guard lacks");
+    guard.set_fuse(None);
+    restart(&mut mesh, &guard);
+    mesh.join(OWNER, STALL);
+    mesh.within(200, |mesh| mesh.is_saved(OWNER, &send));
+    mesh.cut_off(OWNER);
     start(&mut mesh, MemoryDisk::default(), &guard);
     assert_waits_in_town(&mut mesh);
 }

@@ -19,18 +19,20 @@ const MOST_SHOWN = 1000;
 let screen = null;
 addEventListener("pagehide", () => sessionStorage.setItem("screen", JSON.stringify(screen)));
 addEventListener("pageshow", takeScreen);
-addEventListener("hashchange", dropScreenIfLeft);
+// By the time that this runs, the address may have come back.
+addEventListener("hashchange", ({ newURL }) => dropScreenIfLeft(new URL(newURL).hash));
 takeScreen();
 
 function takeScreen() {
   screen ??= JSON.parse(sessionStorage.getItem("screen") ?? "null");
   sessionStorage.removeItem("screen");
-  dropScreenIfLeft();
+  dropScreenIfLeft(location.hash);
 }
 
-function dropScreenIfLeft() {
-  const parameters = new URLSearchParams(location.hash.split("?")[1]);
-  const isNewLink = location.hash.startsWith("#token");
+/** @param {string} hash */
+function dropScreenIfLeft(hash) {
+  const parameters = new URLSearchParams(hash.split("?")[1]);
+  const isNewLink = hash.startsWith("#token");
   if (!isNewLink && (parameters.get("key") ?? parameters.get("id")) !== screen?.sale) screen = null;
 }
 
