@@ -65,6 +65,7 @@ pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<A
     }
     let mut accounts = uncollected(lattice);
     accounts.retain(|account, grants| grants.latest < before && grants.cents > 0 && lattice.height(*account) == 1);
+    // Closing a kiosk would end its certificates.
     accounts.retain(|account, _| !in_use.contains(account) && !is_kiosk(lattice, *account));
     accounts.into_iter().map(|(account, grants)| (lattice.address(account), grants.cents)).collect()
 }
@@ -78,8 +79,8 @@ fn is_grant(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
     }
 }
 
-/// Closing one would end its certificates. This reads a block, which is why it is tested last.
-fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
+/// Whether an account was opened as a kiosk's. This reads a block, so test it last.
+pub(crate) fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
     lattice.enrolment(account).is_some_and(|it| it.registrar.is_some_and(|registrar| registrar.key == it.key))
 }
 

@@ -73,6 +73,16 @@ impl UsedAccount {
     }
 }
 
+/// Each recalled account whose balance has been given back, with the key that got it. That key has had the account's grants.
+pub fn heirs(record: &AgencyRecord<impl BlockStore>) -> Vec<(Address, Address)> {
+    let (lattice, mut heirs) = (record.lattice, Vec::new());
+    let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return heirs };
+    for account in lattice.closed_to(agency).map(|closed| lattice.address(closed)) {
+        heirs.extend(record.payees(&series(&account)).map(|heir| (account, heir)));
+    }
+    heirs
+}
+
 fn series(account: &Address) -> Series {
     Series(std::array::from_fn(|at| if at == 0 { KIND } else { account.0[at - 1] }))
 }

@@ -85,8 +85,7 @@ impl Agency {
         };
         if self.looks_for_mistakes {
             round.median = Median::of(&file.grants);
-            round.repeated =
-                Repeated::find(&self.record(), &round.programme, &Repeated::sample(&file.grants, &round.held_back), 0);
+            round.repeated = Repeated::find(&self.record(), &round, &Repeated::sample(&file.grants, &round.held_back));
         }
         let record = self.record();
         let mut outcomes =

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
+use kestrel_wallet::succession::{OrderedClosings, Succession};
 
-use super::{Fault, Grant, Kind, Name};
+use super::{Fault, Grant, Kind, Round};
 
 /// A payment counts as recent for so many minutes.
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
@@ -29,20 +30,16 @@ impl Repeated {
         rows.iter().step_by(1 + rows.len() / SAMPLE).map(|row| (row.to, row.amount)).collect()
     }
 
-    /// The rows that `programme` has paid count too, so paying some of a file ends no hold on the others.
-    pub fn find(
-        record: &AgencyRecord<impl BlockStore>,
-        programme: &Name,
-        sample: &[(Address, Amount)],
-        minute: u32,
-    ) -> Self {
-        let mut repeated = Self { payers: Vec::new(), minute };
+    /// The rows that the round's programme has paid count too, so paying some of a file ends no hold on the others.
+    pub fn find(record: &AgencyRecord<impl BlockStore>, round: &Round, sample: &[(Address, Amount)]) -> Self {
+        let mut repeated = Self { payers: Vec::new(), minute: round.minute };
         let sample = Vec::from_iter(sample.iter().filter(|(to, _)| record.lattice.enrolled(to).is_some()));
         let mut others = record.totals();
         others.retain(|series, total| Kind::Programme.includes(series) && repeated.is_recent(total.last_minute));
-        others.remove(&programme.series());
+        others.remove(&round.programme.series());
         for payer in others.into_keys().map(Some).chain([None]) {
-            let matches = sample.iter().filter(|(to, amount)| repeated.has_paid(record, payer, to, *amount));
+            let matches =
+                sample.iter().filter(|(to, amount)| repeated.has_paid(record, &round.closings, payer, to, *amount));
             if 2 * matches.count() > sample.len() {
                 repeated.payers.push(payer);
             }
@@ -50,23 +47,30 @@ impl Repeated {
         repeated
     }
 
-    /// Whether one of them has made this payment.
-    pub fn includes(&self, record: &AgencyRecord<impl BlockStore>, to: &Address, amount: Amount) -> bool {
-        self.payers.iter().any(|payer| self.has_paid(record, *payer, to, amount))
+    /// Whether one of them has made this payment, to its payee or to an account that closings join to that.
+    pub fn includes(
+        &self,
+        record: &AgencyRecord<impl BlockStore>,
+        closings: &OrderedClosings,
+        to: &Address,
+        amount: Amount,
+    ) -> bool {
+        self.payers.iter().any(|payer| self.has_paid(record, closings, *payer, to, amount))
     }
 
     fn has_paid(
         &self,
         record: &AgencyRecord<impl BlockStore>,
+        closings: &OrderedClosings,
         payer: Option<Series>,
         to: &Address,
         amount: Amount,
     ) -> bool {
         let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute);
-        match payer {
-            Some(series) => record.payments(&series, to).into_values().any(is_alike),
-            None => record.unnamed_payments(to).any(is_alike),
-        }
+        Succession::of(record.lattice, closings, to).others.iter().chain([to]).any(|account| match payer {
+            Some(series) => record.payments(&series, account).into_values().any(is_alike),
+            None => record.unnamed_payments(account).any(is_alike),
+        })
     }
 
     fn is_recent(&self, minute: Option<u32>) -> bool {

@@ -41,7 +41,7 @@ pub struct Round {
     pub has_lost_records: bool,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
-    /// They count as if they were carried out.
+    /// They count as if they were carried out. So does each of [`crate::returns::heirs`].
     pub closings: OrderedClosings,
     /// The phones that a thief may have.
     pub stopped: StoppedPhones,
@@ -145,12 +145,27 @@ impl Round {
 
     /// The sends of kiosks to a payee, to the accounts that share its money, and to its twins, each with its cents.
     pub fn paid_by_kiosks(&self, lattice: &Lattice<impl BlockStore>, to: &Address) -> Vec<(BlockId, u64)> {
-        if self.kiosk_payments.is_empty() {
+        self.sends_to_household(lattice, &self.kiosk_payments, to)
+    }
+
+    /// Leaves out the grants to the households that a kiosk is seen to have paid since the rows were judged.
+    pub fn drop_paid_by_kiosks(&self, lattice: &Lattice<impl BlockStore>, grants: &mut Vec<NamedOrder>) {
+        let later = self.kiosk_payments.later(lattice);
+        grants.retain(|grant| self.sends_to_household(lattice, &later, &grant.order.to).is_empty());
+    }
+
+    fn sends_to_household(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        sends: &KioskPayments,
+        to: &Address,
+    ) -> Vec<(BlockId, u64)> {
+        if sends.is_empty() {
             return Vec::new();
         }
         let mut accounts = Succession::of(lattice, &self.closings, to).others;
         accounts.extend(self.twins.get(to).into_iter().flatten().chain([to]));
-        accounts.iter().flat_map(|account| self.kiosk_payments.to(account)).copied().collect()
+        accounts.iter().flat_map(|account| sends.to(account)).copied().collect()
     }
 
     /// What makes a row look like a mistake.
@@ -161,7 +176,7 @@ impl Round {
         {
             holds.push(Fault::UnusualAmount(median.0));
         }
-        if self.repeated.includes(record, &row.to, row.amount) {
+        if self.repeated.includes(record, &self.closings, &row.to, row.amount) {
             holds.push(Fault::Repeat);
         }
         holds

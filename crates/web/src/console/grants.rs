@@ -10,7 +10,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use kestrel_agency::grants::{Concern, Fault, Layout, Warning};
+use kestrel_agency::grants::{Concern, Fault, Layout, Round, Warning};
 use kestrel_lattice::{Address, Amount};
 use kestrel_node::Handle;
 use kestrel_node::api::Problem;
@@ -227,6 +227,7 @@ pub(super) async fn pay(
         signed: mandate.lines.len().saturating_sub(plan.due.len() + held),
         held,
         grants: plan.due.into(),
+        round: plan.round,
         unnamed_payments: plan.unnamed_payments,
         despite_stop: mandate.despite_stop,
         paying: Some(paying),
@@ -290,6 +291,8 @@ struct Mandate {
 struct Run {
     handle: Handle,
     grants: VecDeque<NamedOrder>,
+    /// See [`Plan::round`].
+    round: Option<Arc<Round>>,
     /// See [`Plan::unnamed_payments`].
     unnamed_payments: usize,
     /// See [`Plan::despite_stop`].
@@ -322,20 +325,23 @@ impl Run {
     }
 
     async fn pay_grants(&mut self) -> Result<(), Problem> {
-        let batch = Vec::from_iter(self.grants.iter().take(BATCH).copied());
+        let (mut batch, round) = (Vec::from_iter(self.grants.iter().take(BATCH).copied()), self.round.clone());
         let (rows, unnamed_payments, despite_stop) = (batch.len(), self.unnamed_payments, self.despite_stop.clone());
         let turn = self.handle.with(move |device| {
             let outdated = || refuse("the agency's payments have changed since the file was checked", "faults");
             if device.agency_record()?.unnamed_count() != unnamed_payments {
                 return Err(outdated());
             }
+            if let Some(round) = round {
+                round.drop_paid_by_kiosks(device.lattice(), &mut batch);
+            }
             match device.pay_confirmed(&batch, despite_stop) {
                 Err(Refusal::KeyReused) => Err(outdated()),
-                signed => Ok(signed?),
+                signed => Ok((signed?, rows - batch.len())),
             }
         });
-        let issued = turn.await??;
-        (self.signed, self.held) = (self.signed + issued.signed, self.held + issued.held);
+        let (issued, dropped) = turn.await??;
+        (self.signed, self.held) = (self.signed + issued.signed, self.held + issued.held + dropped);
         self.grants.drain(..rows);
         Ok(())
     }

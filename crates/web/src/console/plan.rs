@@ -8,6 +8,7 @@ use kestrel_agency::books::{Books, RoundRow};
 use kestrel_agency::grants::{
     Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
 };
+use kestrel_agency::returns;
 use kestrel_lattice::{Address, Amount, BlockId, Lattice};
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
@@ -42,6 +43,8 @@ pub(super) struct Plan {
     pub unnamed_payments: usize,
     /// See [`Books::have_lost_any`].
     pub has_lost_records: bool,
+    /// The terms on which its rows were judged.
+    pub round: Option<Arc<Round>>,
 }
 
 impl Plan {
@@ -69,6 +72,7 @@ impl Plan {
             layout,
             unnamed_payments,
             has_lost_records: false,
+            round: None,
         };
         if !grants.is_empty() {
             plan.is_new_programme = is_new(&console.catalogue().await?, &programme, &console.chain_totals().await?)?;
@@ -78,6 +82,7 @@ impl Plan {
         plan.has_lost_records = judge.has_lost_records(console, is_from_register).await?;
         Arc::make_mut(&mut judge.round).has_lost_records = plan.has_lost_records;
         judge.look_for_mistakes(console, terms.even_if_repeated).await?;
+        plan.round = Some(judge.round.clone());
         plan.add(console, judge).await?;
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
@@ -163,7 +168,9 @@ impl Judge {
         let on_device = console.handle.with(|device| {
             device.stopped_phones().map(|stopped| (Vec::from_iter(device.unconfirmed_closings()), stopped))
         });
-        let (closings, stopped) = on_device.await??;
+        let (mut closings, stopped) = on_device.await??;
+        let returned = console.handle.with(|device| record(device).map(|it| returns::heirs(&it)));
+        closings.extend(returned.await??);
         let round = Round {
             kiosk_payments: kiosk_payments(console, programme.clone()).await?,
             programme,
@@ -185,13 +192,12 @@ impl Judge {
 
     /// Has it hold back unusual amounts too, and the rows that repeat another programme's. It must have the whole file.
     async fn look_for_mistakes(&mut self, console: &Console, even_if_repeated: bool) -> Result<(), Problem> {
-        let round = Arc::make_mut(&mut self.round);
-        let sample = Repeated::sample(&self.grants, &round.held_back);
-        round.median = Median::of(&self.grants);
+        Arc::make_mut(&mut self.round).median = Median::of(&self.grants);
         if !even_if_repeated {
-            let (programme, minute) = (round.programme.clone(), round.minute);
-            let find = move |device: &mut _| record(device).map(|it| Repeated::find(&it, &programme, &sample, minute));
-            round.repeated = console.handle.with(find).await??;
+            let (round, sample) = (self.round.clone(), Repeated::sample(&self.grants, &self.round.held_back));
+            let find = move |device: &mut _| record(device).map(|it| Repeated::find(&it, &round, &sample));
+            let repeated = console.handle.with(find).await??;
+            Arc::make_mut(&mut self.round).repeated = repeated;
         }
         Ok(())
     }
@@ -241,6 +247,13 @@ async fn kiosk_payments(console: &Console, programme: Name) -> Result<KioskPayme
     let (named, decided) = in_books.await?;
     let mut kiosks = console.handle.with(|device| BTreeSet::from_iter(device.lattice().registrars())).await?;
     kiosks.extend(named.iter().filter_map(|kiosk| kiosk.address.parse::<Address>().ok()));
+    let mut next = Some(0);
+    while let Some(from) = next {
+        let turn = console.handle.with(move |device| KioskPayments::find_kiosks(device.lattice(), from, SLICE));
+        let (found, rest) = turn.await?;
+        kiosks.extend(found);
+        next = rest;
+    }
     kiosks.remove(&console.agency);
     let (mut payments, decided) = (KioskPayments::default(), Arc::new(decided));
     for kiosk in kiosks {
