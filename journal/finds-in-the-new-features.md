@@ -14,6 +14,11 @@ The features of 0.3 were tried on real processes, by the documents alone. Each f
 Two things follow the documents, and may still surprise. A decision to pay a lost phone's replacement frees the lost phone too, so the next round pays both.
 And once a screen has shown "Risky", every later one says "No longer risky", however many have said so before.
 
+## What was fixed
+- **Heirs.** `repeat` now looks at every account that closings join to a row's. A key that got a recalled balance counts as the recalled account's heir. The list of programmes still shows that grant as taken back.
+- **Kiosks that have enrolled nobody.** `kestrel certify` works offline, so only the kiosk's own `open` shows it. Each check now reads the `open` of every account with three blocks or more, in slices. That cost was not measured on a large network. An index in the lattice would avoid it.
+- **The resumed round** was a wrong case. A round signs every account's first row before any second one, so the household's only row was paid before the kill. With 4,000 rows for her, the unchanged program passed. But a round that was not interrupted did miss the payment (`running_round_misses_a_kiosks_payment`), so each batch now reads the kiosks' new sends.
+
 ## What held
 - **Serving once,** at a cut-off light stall and at a full one that batches: twelve screens at once, the till against the history, a sale in two parts, a kill, a change of role, and old and empty disks. No second screen got a fresh "Hand it over".
 - **An upgrade from 3daae852** after a kill, with a round half paid, provisional payments and grants, one closing done and one waiting, a hand-in and a chosen limit. Nothing was lost or paid twice, also after the agency then lost its disk. The audit passed.

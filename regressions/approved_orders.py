@@ -60,12 +60,13 @@ def ended(office: Programme, proposal: int) -> dict[str, Any]:
     return poll(look, lambda job: job["state"] != "running")
 
 
-def long_round(office: Programme, *more: str) -> int:
-    """Proposes a cent for each row. The accounts in `more` have the last rows, one each."""
+def long_round(office: Programme, *more: str, rows_each: int = 1) -> int:
+    """Proposes a cent for each row. The accounts in `more` have the last rows."""
     payees = [office.enrol(f"payee{number}") for number in range(5)]
     known_at_agency(office, *(f"payee{number}" for number in range(5)))
     name_staff(office)
-    rows = [f"{payees[row % 5]},1,{row}\n" for row in range(ROWS)] + [f"{address},1,\n" for address in more]
+    rows = [f"{payees[row % 5]},1,{row}\n" for row in range(ROWS)]
+    rows += [f"{address},1,{row or ''}\n" for address in more for row in range(rows_each)]
     return propose(office, ROUND, ("address,cents,reference\n" + "".join(rows)).encode())
 
 

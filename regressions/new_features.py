@@ -88,14 +88,15 @@ def round_misses_a_kiosk_that_has_enrolled_nobody(binary: Path, trigger: bool) -
 @case
 def resumed_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A kiosk pays a round's last household by hand. With the trigger that is while the agency is down in mid-round,
-    and with none before the round is proposed."""
+    and with none before the round is proposed. Six accounts are paid a row each in turn, so a sixth of what is paid
+    by then is hers. She must get no more."""
     with Programme(binary) as office:
         address = office.enrol("household")
         known_at_agency(office, "household")
         leave_float(office, "kiosk")
         if not trigger:
             send = pay_by_hand(office, "kiosk", "household", 1, final_at="agency")
-        proposal = long_round(office, address)
+        proposal = long_round(office, address, rows_each=ROWS // 5)
         with contextlib.closing(send_approval(office, ROUND, proposal)) as connection:
             connection.getresponse().readline()
             office.kill("agency")
@@ -106,7 +107,28 @@ def resumed_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[
         by_then = paid_by(office, "June")
         ended(office, proposal)
         paid = paid_by(office, "June")
-        return paid == ROWS, f"{by_then} rows are paid when the agency has the kiosk's payment, and {paid} in the end"
+        is_well = ROWS <= paid <= ROWS + (by_then // 6 if trigger else 0)
+        return is_well, f"{by_then} rows are paid when the agency has the kiosk's payment, and {paid} in the end"
+
+
+@case
+def running_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same round is not interrupted. With the trigger the kiosk pays her once its first rows are signed."""
+    with Programme(binary) as office:
+        address = office.enrol("household")
+        known_at_agency(office, "household")
+        leave_float(office, "kiosk")
+        proposal = long_round(office, address, rows_each=ROWS // 5)
+        with contextlib.closing(send_approval(office, ROUND, proposal)) as connection:
+            connection.getresponse().readline()
+        hers = ROWS // 5
+        if trigger:
+            send = office.pay("kiosk", "household", 1)
+            need(lambda: office.get("agency", f"payments/{send}").get("verdict"), "kiosk's payment at the agency")
+            hers = paid_by(office, "June") // 6
+        ended(office, proposal)
+        paid = paid_by(office, "June") - ROWS
+        return 0 < paid <= hers if trigger else paid == hers, f"she is paid {paid} rows, and may have {hers}"
 
 
 @case
