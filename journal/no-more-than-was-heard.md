@@ -34,3 +34,17 @@ A gateway cannot tell a cut-off village's money from money that has lost or is o
 
 ## A closed phone
 Nobody links to it, so it showed a send that the closing had rejected as applied, for good. To answer 503 for its history would hide that, so each unsettled payment is listed with no verdict.
+
+## Every step of a conversation paid the back-off
+With no routes at all, `payments_become_final_on_every_wallet_whatever_the_routes` came to take 362 s against its 360, once other changes had shifted the random waits. Which change did so was not traced.
+Its twelve wallets make a crowd of over eight, so each flood waited for up to 65 s, though the one before it had been answered.
+
+| Option | That test's slowest case | A restore with no routes (limit 1,200 s) |
+|---|---|---|
+| As it was | 362 s | 1,133 s |
+| The shorter patience for a route that is gone, too | over 360 s | not run |
+| Idle time counts towards the back-off | 299 s | over 1,200 s |
+| The same, only for a watch that asks nothing new | 307 s | over 1,200 s |
+| **After an answered flood, up to 16 askers are no crowd unless the mesh is busy** | 162 s | 145 s |
+
+An answer shows that the mesh has room. The cost is that nine to sixteen wallets behind a liar flood as often as eight do, within the same budgets.

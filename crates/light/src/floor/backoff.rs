@@ -32,6 +32,8 @@ pub(super) struct Crowd {
     pub hears_ledger: bool,
     /// The distance to the ledger, or 0. A liar can only lower it.
     pub links: u8,
+    /// Whether the asker's last flood was answered, which shows that the mesh has room.
+    pub was_answered: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +50,8 @@ impl Backoff {
             Some((since, last)) if now < last + Timer::SilentRoute.period() => since,
             _ => now,
         };
-        let mut excess = crowd.askers.saturating_sub(FEW);
+        let has_room = crowd.was_answered && !crowd.is_busy && crowd.askers <= MANY;
+        let mut excess = if has_room { 0 } else { crowd.askers.saturating_sub(FEW) };
         if crowd.hears_ledger || crowd.is_busy {
             excess += crowd.askers.saturating_sub(MANY) * WEIGHT_IN_REACH;
         }

@@ -227,6 +227,11 @@ impl Floor {
     /// An asker leaves half of its budget unused, so that it waits here, where it knows why, and not at a relay, where that
     /// would look like silence. It also backs off while many others are flooding.
     pub fn may_flood(&mut self, clock: &Clock, purpose: Purpose) -> bool {
+        self.may_flood_again(clock, purpose, false)
+    }
+
+    /// The same for an asker that knows whether its last flood was answered.
+    pub fn may_flood_again(&mut self, clock: &Clock, purpose: Purpose, was_answered: bool) -> bool {
         let (burst, _) = ASKER_BYTES[purpose as usize];
         if self.budgets[purpose as usize].left(clock.now(), &(self.me, Age::Fresh)) <= u64::from(burst / 2) {
             clock.wake_after(Timer::Retry);
@@ -240,6 +245,7 @@ impl Floor {
             is_busy: clock.was_overloaded() || self.is_losing_ledger(clock),
             hears_ledger: self.heartbeats.is_live(),
             links: self.distances().ledger.unwrap_or(0),
+            was_answered,
         };
         self.backoffs[purpose as usize].is_over(clock, purpose, crowd, draw.as_bytes())
     }

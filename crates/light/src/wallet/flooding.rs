@@ -150,12 +150,12 @@ impl LightWallet {
             return;
         }
         let Some(losses) = self.flooding.losses_if_free(clock, best) else { return };
-        if !floor.may_flood(clock, Purpose::Watch) {
+        let was_answered = self.flooding.last.as_ref().is_some_and(|last| last.is_answered_by(best));
+        if !floor.may_flood_again(clock, Purpose::Watch, was_answered) {
             return;
         }
 
         // A distance is only a claim. Until an answer has borne it out, it must not make the mesh carry much.
-        let was_answered = self.flooding.last.as_ref().is_some_and(|last| last.is_answered_by(best));
         let (query, asked) = if was_answered && self.flooding.relies_on.is_some() {
             (query.clone(), asked.clone())
         } else {
