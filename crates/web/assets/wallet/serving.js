@@ -20,7 +20,7 @@ let screen = null;
 addEventListener("pagehide", () => sessionStorage.setItem("screen", JSON.stringify(screen)));
 addEventListener("pageshow", takeScreen);
 // By the time that this runs, the address may have come back.
-addEventListener("hashchange", ({ newURL }) => dropScreenIfLeft(new URL(newURL).hash));
+addEventListener("hashchange", ({ newURL }) => dropScreenIfLeft(newURL.replace(/^[^#]*/, "")));
 takeScreen();
 
 function takeScreen() {
