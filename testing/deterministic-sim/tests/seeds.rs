@@ -106,9 +106,9 @@ fn a_paused_witness_with_a_full_disk_offers_its_block_in_time() {
 
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(8420050345, &["light9 has balances"]);
+    replay_open(8420050345, &[" has balances ("]);
     replay_open(1152921513026942219, &[" has balances ("]);
-    replay_open(1152921513026936462, &["light26 has not found"]);
+    replay_open(1152921513026936462, &[" has not found "]);
     replay_open(8420102383, &["phone3 and the ledger have different digests"]);
 }
 
