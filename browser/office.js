@@ -202,10 +202,11 @@ export class Office {
    */
   async carryList(counter) {
     const list = await saved(counter, "Save the list");
+    await this.agency.ready();
     await click(this.desk, "Households");
     await this.desk.getByLabel("Lists from kiosks").setInputFiles(list);
     await click(this.desk, /^Read them$/);
-    await sees(this.desk, ".import .note", list.name);
+    await sees(this.desk, ".import .note:not(.bad)", list.name);
     return list;
   }
 
