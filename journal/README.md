@@ -89,6 +89,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [day-clock](day-clock.md) | Sends are dated by the day, and claimed in batches. |
 | | [merge-aims](merge-aims.md) | Each aim of a merge, and the designs that were measured for it. |
 | | [final-figures](final-figures.md) | This version against 4dd88e3a and the baseline. |
+| | [cost-of-the-right-answers](cost-of-the-right-answers.md) | Order tags, named heads and the other fixes take a full-size merge from 320 s to 392 s. |
 | | [anchored-valley](anchored-valley.md) | Merging with a valley that had a gateway, its floor, and fewer ledger signatures. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
