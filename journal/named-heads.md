@@ -23,7 +23,7 @@ The peer names each touched account's head: its height, and 16 bits of its hash 
 
 A test with 4,096 touched accounts measured 11,060 bytes, or 2.70 each. Its growths have an entropy of about 4.5 bits, which gives the last row.
 In `halves` a side touches 199,000 accounts, so the list takes **about 545 KB each way, or 27 s of the link** (calculated). The link is idle from about the 12th second to the 20th, so we expect the time to agree to grow by about 19 s, or 6%.
-**No full merge was timed.** With two links each carries the whole list. The heads take 2.4 MB of heap, and as much in `disputes.log`.
+[A full merge was timed later](cost-of-the-right-answers.md). With two links each carries the whole list. The heads take 2.4 MB of heap, and as much in `disputes.log`.
 
 ## Options
 | Option | Why not |

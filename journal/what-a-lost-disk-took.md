@@ -68,7 +68,7 @@ Two orders still meet once in 65,536. A retry of a send that had no tag is now a
 | 0.2.0 | 0 | 28,276 |
 | With restarts | 1,944 | 32,045 |
 
-That is 1.9 bytes a tag, and 13%. For 400,000 phones it would be 390 KB each way, or 19 s at 20 KB/s. We did not run that.
+That is 1.9 bytes a tag, and 13%. For 400,000 phones it would be 390 KB each way, or 19 s at 20 KB/s. [A full-size run](cost-of-the-right-answers.md) suggests about twice that.
 `forge` still leaves out the day after a start in which a stall offers no day. That cost is older than the tag, and `--exact-minutes` bounds it.
 
 ## The guard
