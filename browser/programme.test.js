@@ -193,6 +193,7 @@ describe("a programme", { concurrency: 3 }, () => {
     const resident = await office.phone("resident", kiosk, AMAL);
     await office.carryList(kiosk.page);
     await click(desk, "Staff");
+    await desk.getByRole("button", { name: "Name these two" }).waitFor();
     for (const [at, name] of ["First", "Second"].entries()) {
       const [field, ...passwords] = await desk.locator("fieldset").nth(at).locator("input").all();
       await field.fill(name);
