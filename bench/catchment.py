@@ -9,27 +9,32 @@
 
 catchment_mesh.py describes the map. The phases are:
 
-join     (always first) every light wallet starts with only its key. Timed until it has its balance and may sign.
-         They start in random order, so at first a wallet has no path to the gateway. That wait is also given apart.
+join     (always first) every light wallet starts with only its key. Timed until it has its balance and may sign
+         for good. They start in random order, so at first a wallet has no path to the gateway.
 idle     nobody pays, and nobody is polled.
 peak     people pay at --rate, whether or not earlier payments are done. The default is a whole catchment's peak.
+         The payee shows a request, and her till is followed until it says "Hand it over". If the payer's note has not
+         come, she counts the payment by hand. A share of the payments goes to a bare address, and is reported apart.
+patchy   the peak, while the uplink is up for 60 to 180 s and then silent for 20 to 70, in turn.
 day      the same at a tenth of that rate, which is the average.
 aid      the agency grants every account at once. Timed from the first grant.
 cut      the uplink or the busiest trunk is cut while people pay, and cheats spend on both sides. Timed from healing.
 morning  a third of the phones restart within a minute, on an ordinary day. Timed until each may sign again.
 move     an ordinary day on which a tenth of the phones change all their neighbours every 40 s.
-power    every phone is killed at the peak, and all start again in random order. Timed until each may sign again.
+power    every phone is killed at the peak and loses what it has not synced. All start again in random order.
+         Timed until each may sign for good.
 
 With --valley the other catchments pay too: at their peak in `peak` and `cut`, not at all in `idle`, and otherwise at a
 tenth of it. Each full node then needs about 0.5 GB of --scratch and memory. `ledger_blocks_s` shows the load.
 
-Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
-Polling makes a time to start up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its
-busier way, the trunks' rates are [inward, outward], and a phone's radio is all that it sends and receives.
+Times are [p50, p90, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
+Other spreads have no p90. Polling makes a time to start up to a tenth too long.
+Bytes include IP and UDP headers. A link's rate is that of its busier way, the trunks' rates are [inward, outward],
+and a phone's radio is all that it sends and receives.
 If `machine` shows little idle time or late packets, the run measured the machine.
 Wake-ups and heap are those of about 300 light wallets.
-Needs Linux, `chrt`, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
-The last line is JSON. Exits 1 on a wrong answer, and 2 if there were only misses.
+Needs Linux, `chrt`, `cc`, a --scratch with extended attributes, and for each phone 2 or 3 threads and about 6 MB.
+The last line is JSON, which catchment_table.py sums up. Exits 1 on a wrong answer, and 2 if there were only misses.
 """
 
 import argparse
@@ -40,12 +45,13 @@ import math
 import os
 import random
 import resource
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
-from collections.abc import Collection, Coroutine, Iterable
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -57,6 +63,7 @@ from catchment_mesh import (
     RADIO,
     STALLS,
     TO_STALLS,
+    TRUNKS,
     Json,
     Link,
     Mesh,
@@ -65,13 +72,18 @@ from catchment_mesh import (
     now,
     say,
     spread,
+    times,
 )
+from catchment_waits import Waits
 
 MOVE_S = 40
+UPLINK_UP_S, UPLINK_SILENT_S = (60, 180), (20, 70)
+STEADY_S = 20  # Phones are ready for good once none has waited for so long.
+TILL_S = 10  # A till that has not accepted a payment so long after it is final never will.
 AWAKE_S = 60  # Links keep their quick pace for so long after the last call.
 VALLEY_ACCOUNTS, VALLEY_RATE = 400_000, 230
 AVERAGE = 0.1
-SHARE_OF_PEAK = {"idle": 0, "peak": 1, "cut": 1, "audit": 0}
+SHARE_OF_PEAK = {"idle": 0, "peak": 1, "patchy": 1, "cut": 1, "audit": 0}
 
 
 @dataclass(eq=False)
@@ -80,11 +92,17 @@ class Payment:
     payee: Node
     amount: int
     began: float = field(default_factory=now)
+    sale: str | None = None  # the key of the payee's request, unless this goes to a bare address
     id: str | None = None
     is_overdraft: bool = False  # whether it was rightly refused
-    at: dict = field(default_factory=dict)  # when it was "saved", "told", and final for the "payer" and the "payee"
+    # When it was "saved", "told", "counted by hand", called "risky" or to "accept", and final for "payer" and "payee".
+    at: dict = field(default_factory=dict)
     said: dict = field(default_factory=dict)  # each phone's last answer
     verdicts: list = field(default_factory=list)  # each (verdict, moved) that a phone called final
+
+    def seconds_to(self, *events: str) -> float | None:
+        """Until the first of these."""
+        return min((self.at[event] - self.began for event in events if event in self.at), default=None)
 
     def final_at(self) -> float | None:
         return max(self.at["payer"], self.at["payee"]) if {"payer", "payee"} <= self.at.keys() else None
@@ -101,7 +119,7 @@ async def pause(since: float, least: float = 0.1) -> None:
 class Run:
     """The phases. Each returns its figures. What a phase has missed goes on in the background."""
 
-    PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move", "power")
+    PHASES: tuple[str, ...] = ("idle", "peak", "patchy", "day", "aid", "cut", "morning", "move", "power")
     TOLD = "shown"
 
     def __init__(self, mesh: Mesh) -> None:
@@ -111,6 +129,7 @@ class Run:
         self.wrong: list[str] = []
         self.refusals: Counter[str] = Counter()
         self.ready_at: dict[Node, float] = {}
+        self.waits = Waits(mesh)
         self.healed = 0.0
         self.funds: dict[int | str, int] = {}  # the first balances that are not FUNDS
 
@@ -127,9 +146,41 @@ class Run:
             await asyncio.wait(left, timeout=min(10, deadline - now()))
         return [task.result() if task.done() else None for task in tasks]
 
+    async def insist(self, phone: Node, path: str, body: Json | None = None, method: str | None = None) -> Json:
+        began = now()
+        while (reply := await phone.call(path, body, method=method))[0] != 200:
+            await pause(began, 0.5)
+        return reply[1]
+
+    async def read_till(self, payment: Payment) -> Json:
+        """The first call opens the request."""
+        return await self.insist(payment.payee, f"requests/{payment.sale}?amount={payment.amount}", method="PUT")
+
+    async def show_request(self, payment: Payment) -> str:
+        """Returns the name of the request, once the payer has read it."""
+        await self.read_till(payment)
+        code = await self.insist(payment.payee, f"request?key={payment.sale}&amount={payment.amount}")
+        return (await self.insist(payment.payer, "request/read", {"text": code["text"]}))["request"]
+
+    async def follow_till(self, payment: Payment) -> None:
+        """Looks at the till after each change, as the payee's page does."""
+        stall, since = payment.payee, ""
+        while payment.sale and now() < payment.at.get("payee", math.inf) + TILL_S:
+            since = "&since=" + (await self.insist(stall, f"changes?seconds=2{since}"))["cursor"]
+            till = await self.read_till(payment)
+            if any(it["id"] == payment.id and it["is_new"] for it in till["arrivals"]):
+                payment.at["counted by hand"] = now()
+                await stall.call(f"requests/{payment.sale}/answer", {"id": payment.id}, method="PUT")
+                till = await self.read_till(payment)
+            payment.at.setdefault(till["advice"], now())
+            if till["advice"] == "accept":
+                return
+
     async def save(self, payment: Payment) -> None:
         self.payments.append(payment)
         key, order = f"order-{len(self.payments)}", {"to": payment.payee.address, "amount": payment.amount}
+        if payment.sale:
+            order["request"] = await self.show_request(payment)
         codes: set[str] = set()
         while True:
             status, answer = await payment.payer.call("payments", order, key)
@@ -180,7 +231,8 @@ class Run:
     async def pay(self, payment: Payment) -> None:
         await self.save(payment)
         if "saved" in payment.at:
-            await asyncio.gather(self.follow(payment, "payer"), self.follow(payment, "payee"))
+            sides = (self.follow(payment, side) for side in ("payer", "payee"))
+            await asyncio.gather(*sides, self.follow_till(payment))
 
     async def grant(self, payment: Payment, turn: asyncio.Semaphore) -> None:
         """The agency is asked last, so that it is not kept waiting for every grant at once."""
@@ -201,17 +253,27 @@ class Run:
             payment = Payment(
                 self.rng.choice([p for p in home if p is not payee]), payee, self.rng.randrange(100, 2000), due
             )
+            if self.rng.random() >= self.args.bare:
+                payment.sale = f"{self.rng.getrandbits(64):x}"
             started[payment] = self.spawn(self.pay(payment))
         await asyncio.sleep(end - now())
         return started
 
     def times(self, payments: Collection[Payment]) -> Json:
         refusals, self.refusals = self.refusals, Counter()
-        return {
+        sales, bare = [p for p in payments if p.sale], [p for p in payments if not p.sale]
+        slowest = sorted(payments, key=lambda p: p.final_after(p.began) or math.inf)[-1 - len(payments) // 100 :]
+        figures: Json = {"last": self.mesh.whereabouts([p.payee for p in slowest])} if payments else {}
+        if sales:
+            figures["hand_over_s"] = times(p.seconds_to("accept") for p in sales)
+            figures["hand_over_or_risky_s"] = times(p.seconds_to("accept", "risky") for p in sales)
+            figures["counted_by_hand"] = sum("counted by hand" in p.at for p in sales)
+            figures["saved_to_bare_address_s"] = times((p.seconds_to("saved") for p in bare), 2)
+        return figures | {
             "payments": len(payments),
-            "saved_s": spread((p.at.get("saved") and p.at["saved"] - p.began for p in payments), 2),
-            "told_s": spread(p.at.get("told") and p.at["told"] - p.began for p in payments),
-            "final_s": spread(p.final_after(p.began) for p in payments),
+            "saved_s": times((p.seconds_to("saved") for p in sales or bare), 2),
+            "told_s": times(p.seconds_to("told") for p in payments),
+            "final_s": times(p.final_after(p.began) for p in payments),
             "unsaved": sum("saved" not in p.at for p in payments),
             "misses": sum(not p.final_at() for p in payments),
             "first_misses": [p.said for p in payments if not p.final_at()][:3],
@@ -219,7 +281,7 @@ class Run:
         }
 
     async def boot(self, phone: Node, after: float) -> float:
-        """Starts or restarts a phone. Returns the seconds until it tells its balance and refuses an overdraft."""
+        """Starts or restarts a phone. Returns the seconds until it first tells its balance and refuses an overdraft."""
         await asyncio.sleep(after)
         is_new = not phone.process
         if not is_new:
@@ -236,18 +298,43 @@ class Run:
         self.ready_at[phone] = now()
         return now() - began
 
+    def ready_for_good_at(self, phone: Node) -> float:
+        """When it had told its balance and had last become ready. Infinite if it is waiting."""
+        told_at, ready_at = self.ready_at.get(phone, -math.inf), self.waits.ready_at(phone)
+        return max(told_at, ready_at) if ready_at and told_at > phone.started_at else math.inf
+
     async def boot_all(self, phones: list[Node], seconds: float) -> Json:
+        meter, deadline = Meter(self.mesh), now() + seconds + self.args.limit
         tasks = [self.spawn(self.boot(phone, n * seconds / len(phones))) for n, phone in enumerate(phones)]
         await asyncio.sleep(seconds)
-        waits = await self.finish(tasks)
-        by_wait = sorted(zip(waits, phones, strict=True), key=lambda pair: pair[0] or math.inf, reverse=True)
-        slowest = Counter(f"{phone.kind} in village {phone.village}" for _, phone in by_wait[: len(phones) // 20])
+        first_times = await self.finish(tasks)
+        self.waits.read()
+        while now() < deadline and (
+            math.inf in map(self.ready_for_good_at, phones) or now() < self.waits.last_change(phones) + STEADY_S
+        ):
+            await asyncio.sleep(5)
+            self.waits.read()
+
+        ready_at = {phone: self.ready_for_good_at(phone) for phone in phones}
+        ranked = sorted(phones, key=ready_at.__getitem__)
+        most_ready_at, last = min(now(), ready_at[ranked[len(ranked) * 9 // 10]]), ranked[-1 - len(ranked) // 100 :]
+        last_start, connected_at = max(phone.started_at for phone in phones), self.mesh.connected_at()
+
+        def ready_after(since: Callable[[Node], float]) -> list[float | None]:
+            return times(max(0, at - since(phone)) if at < math.inf else None for phone, at in ready_at.items())
+
         return {
-            "phones": len(waits),
-            "can_pay_s": spread(waits),
-            "misses": waits.count(None),
-            "slowest_twentieth": slowest.most_common(5),
-        }
+            "phones": len(phones),
+            "after_last_start_s": ready_after(lambda _: last_start),
+            "after_path_s": ready_after(connected_at.__getitem__),
+            "can_pay_s": ready_after(lambda phone: phone.started_at),
+            "first_could_pay_s": times(first_times),
+            "no_path_s": times(connected_at[phone] - phone.started_at for phone in phones),
+            "waited_again": self.waits.waited_again(phones),
+            "misses": list(ready_at.values()).count(math.inf),
+            "waited_s": self.waits.mean_seconds(phones, most_ready_at),
+            "last": self.mesh.whereabouts(last) | self.waits.mean_seconds(last, now()),
+        } | meter.read(most_ready_at)
 
     async def rest(self) -> int | None:
         """The seconds until no road is a quarter full. One phase's backlog must not count in the next."""
@@ -260,16 +347,10 @@ class Run:
         return round(now() - began) if is_quiet else None
 
     async def join(self) -> Json:
-        meter, lights = Meter(self.mesh), [phone for phone in self.mesh.phones if phone.kind == "light"]
+        lights = [phone for phone in self.mesh.phones if phone.kind == "light"]
         hops = self.mesh.hops()
         lights.sort(key=lambda phone: hops[phone] if self.args.warm else self.rng.random())
-        figures = await self.boot_all(lights, len(lights) / self.args.join_rate)
-        connected_at = self.mesh.connected_at()
-        figures["no_path_s"] = spread(connected_at[phone] - phone.started_at for phone in lights)
-        figures["can_pay_after_path_s"] = spread(
-            self.ready_at[phone] - connected_at[phone] if phone in self.ready_at else None for phone in lights
-        )
-        return figures | meter.read()
+        return await self.boot_all(lights, len(lights) / self.args.join_rate)
 
     async def idle(self) -> Json:
         await asyncio.sleep(AWAKE_S)
@@ -283,6 +364,25 @@ class Run:
         costs = meter.read()
         await self.finish(started.values())
         return self.times(started) | costs
+
+    async def patchy(self) -> Json:
+        silences = []
+
+        async def fade() -> None:
+            while True:
+                await asyncio.sleep(self.rng.uniform(*UPLINK_UP_S))
+                self.mesh.switch([self.mesh.uplink], False)
+                silences.append(self.rng.randint(*UPLINK_SILENT_S))
+                await asyncio.sleep(silences[-1])
+                self.mesh.switch([self.mesh.uplink], True)
+
+        meter, fading = Meter(self.mesh), self.spawn(fade())
+        started = await self.trade(self.args.rate, self.args.patchy)
+        costs = meter.read()
+        await self.finish(started.values())
+        fading.cancel()
+        self.mesh.switch([self.mesh.uplink], True)
+        return self.times(started) | costs | {"silences_s": silences}
 
     async def day(self) -> Json:
         return await self.peak(AVERAGE)
@@ -309,30 +409,31 @@ class Run:
         waits = [p.final_after(self.healed) for p in started if (p.final_at() or math.inf) > self.healed]
         lost = sum(("lost", 0) in spend.verdicts for spend in spends)
         return (
-            {"heal_to_final_s": spread(waits), "shown_lost": lost}
+            {"heal_to_final_s": times(waits), "shown_lost": lost}
             | self.times(started)
             | meter.read()
             | {"while_cut": during}
         )
 
     async def morning(self) -> Json:
-        meter, trade = Meter(self.mesh), self.spawn(self.trade(self.args.rate / 10, 60))
+        trade = self.spawn(self.trade(self.args.rate / 10, 60))
         figures = await self.boot_all(self.rng.sample(self.mesh.phones[1:], self.args.phones // 3), 60)
-        return await self.after_restarts(figures | meter.read(), await trade)
+        return await self.after_restarts(figures, await trade)
 
     async def power(self) -> Json:
         started = await self.trade(self.args.rate, 10)
-        meter, phones = Meter(self.mesh), self.rng.sample(self.mesh.phones, self.args.phones)
+        phones = self.rng.sample(self.mesh.phones, self.args.phones)
         for phone in phones:
             assert phone.process
             phone.process.kill()
-        figures = await self.boot_all(phones, len(phones) / self.args.join_rate)
-        return await self.after_restarts(figures | meter.read(), started)
+        lost = sum(phone.lose_unsynced_writes() for phone in phones)
+        figures = await self.boot_all(phones, len(phones) / self.args.restart_rate)
+        return await self.after_restarts(figures | {"unsynced_bytes_lost": lost}, started)
 
     async def after_restarts(self, figures: Json, started: dict[Payment, asyncio.Task]) -> Json:
         await self.finish(started.values())
-        times = self.times(started)
-        return figures | times | {"not_back": figures["misses"], "misses": figures["misses"] + times["misses"]}
+        paid = self.times(started)
+        return figures | {"paid": paid, "not_back": figures["misses"], "misses": figures["misses"] + paid["misses"]}
 
     async def move(self) -> Json:
         async def wander(here: list[Link], there: list[Link]) -> None:
@@ -434,6 +535,12 @@ class Run:
             figures["then_busy_s"] = await self.rest()
         return figures
 
+    async def keep_telling_states(self) -> None:
+        while True:
+            await asyncio.sleep(10)
+            self.waits.read()
+            say(f"  {dict(self.waits.states())}")
+
     async def all(self) -> Json:
         mesh, task = self.mesh, asyncio.current_task()
         assert task
@@ -446,9 +553,12 @@ class Run:
             "rate_elsewhere": self.args.elsewhere,
             "links": len(mesh.links),
             "hops_to_gateway": spread(mesh.hops().values()),
+            "hops_to_certified_node": spread(mesh.hops_to_certified_node().values()),
             "cores": len(os.sched_getaffinity(0)),
         }
         say(json.dumps(figures))
+        if self.args.verbose:
+            self.spawn(self.keep_telling_states())
         for node in mesh.nodes:
             if node.kind != "light":
                 node.start()
@@ -475,6 +585,8 @@ def arguments(phases: Collection[str]) -> argparse.Namespace:
     )
     cli.add_argument("--rate", type=float, default=3.9, help="payments a second at the peak, and during the cut")
     cli.add_argument("--seconds", type=float, default=45, help="how long people pay in each phase, and the cut lasts")
+    cli.add_argument("--bare", type=float, default=0.2, help="the share of payments that answer no request")
+    cli.add_argument("--patchy", type=float, default=300, help="how long people pay in the patchy phase")
     cli.add_argument("--idle", type=float, default=120, help="how long the idle phase lasts")
     cli.add_argument(
         "--rest", type=float, default=90, help="the longest wait between phases for the roads to fall quiet"
@@ -486,8 +598,11 @@ def arguments(phases: Collection[str]) -> argparse.Namespace:
     )
     cli.add_argument("--limit", type=float, default=120, help="how long to wait after a phase's load")
     cli.add_argument("--join-rate", type=float, default=100, help="wallets started a second")
+    cli.add_argument("--restart-rate", type=float, default=100, help="phones started a second after the power cut")
     cli.add_argument("--full", type=float, default=0.01, help="the share of phones that are full nodes")
     cli.add_argument("--certified", type=float, default=0.5, help="the share of those that are certified")
+    cli.add_argument("--kiosks", action="store_true", help="also give each village a certified node")
+    cli.add_argument("--trunks", type=int, default=TRUNKS, help="with 1, 2,500 phones are the busiest trunk of 6,667")
     cli.add_argument("--cut", choices=("trunk", "uplink"), default="trunk")
     cli.add_argument("--cheats", type=int, default=5)
     cli.add_argument(
@@ -499,6 +614,7 @@ def arguments(phases: Collection[str]) -> argparse.Namespace:
     cli.add_argument("--scratch", help="where the data folders go; use a tmpfs, or all phones wait for one disk")
     cli.add_argument("--forged", help="a folder that keeps what is forged, for later runs with the same arguments")
     cli.add_argument("--tally", action="store_true", help="count what the phones send, by kind of message")
+    cli.add_argument("--logs", help="a folder for copies of the nodes' logs")
     cli.add_argument("--verbose", action="store_true")
     args = cli.parse_args()
     if unknown := set(args.phases) - set(phases):
@@ -522,10 +638,15 @@ def main(run: type[Run], kind_of_mesh: type[Mesh] = Mesh) -> None:
         mesh = kind_of_mesh(args, Path(scratch))
         try:
             mesh.forge()
+            mesh.mark_syncs()
             mesh.start_shapers()
             figures = asyncio.run(run(mesh).all())
         finally:
             mesh.end()
+            if args.logs:
+                os.makedirs(args.logs, exist_ok=True)
+                for node in (node for node in mesh.nodes if node.process):
+                    shutil.copy(node.log, Path(args.logs, f"{node.kind}-{node.key}-village-{node.village}.log"))
     print(json.dumps(figures))
     sys.exit(1 if figures["wrong"] else 2 if figures["misses"] else 0)
 

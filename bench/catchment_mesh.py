@@ -7,6 +7,7 @@ So is the rest of the valley, if it has accounts: one further gateway replays it
 
 import argparse
 import asyncio
+import contextlib
 import csv
 import hashlib
 import heapq
@@ -56,11 +57,26 @@ def say(*words: object) -> None:
     print(time.strftime("%H:%M:%S"), *words, file=sys.stderr, flush=True)
 
 
-def spread(values: Iterable[float | None], digits: int | None = 1) -> list[float | None]:
-    """p50, p99 and the worst. None is a miss, and ranks last."""
+def spread(
+    values: Iterable[float | None], digits: int | None = 1, shares: tuple[float, ...] = (0.5, 0.99, 1)
+) -> list[float | None]:
+    """The values at these shares, which are p50, p99 and the worst by default. None is a miss, and ranks last."""
     ranked = sorted(values, key=lambda value: math.inf if value is None else value)
-    picks = [ranked[min(len(ranked) - 1, int(share * len(ranked)))] for share in (0.5, 0.99, 1)] if ranked else []
+    picks = [ranked[min(len(ranked) - 1, int(share * len(ranked)))] for share in shares] if ranked else []
     return [value and round(value, digits) for value in picks]
+
+
+def times(values: Iterable[float | None], digits: int = 1) -> list[float | None]:
+    """p50, p90, p99 and the worst."""
+    return spread(values, digits, (0.5, 0.9, 0.99, 1))
+
+
+def read_mark(path: Path, name: str) -> int:
+    """A number that sync_marks.c has left on a file, or 0."""
+    try:
+        return int.from_bytes(os.getxattr(path, name), sys.byteorder)
+    except OSError:
+        return 0
 
 
 def commonest(tallies: list[Tally]) -> dict[str, list[float]]:
@@ -85,6 +101,7 @@ class Node:
         self.mesh, self.key, self.kind, self.village = mesh, key, kind, village
         self.ip, self.port = mesh.new_place()
         self.data = mesh.folder / ("ledger" if kind == "ledger" else f"node-{len(mesh.nodes)}")
+        self.log = Path(f"{self.data}.log")
         self.flags: list[str] = []
         self.links: list[Link] = []
         self.connections: list[tuple[asyncio.StreamReader, asyncio.StreamWriter, str]] = []
@@ -122,15 +139,40 @@ class Node:
         command += self.flags + ["--light"] * (self.kind == "light")
         command += notaries.provide(command[command.index(self.mesh.args.kestrel) :])
         stdin = subprocess.PIPE if self.kind == "elsewhere" else subprocess.DEVNULL
-        with open(f"{self.data}.log", "a") as log:
-            self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)
         self.started_at = now()
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log, env=self.mesh.environment)
+
+    def files(self) -> Iterator[Path]:
+        return (Path(folder, name) for folder, _, names in os.walk(self.data) for name in names)
+
+    def lose_unsynced_writes(self) -> int:
+        """Cuts each file of a node that has been killed back to its last sync. Returns the bytes that are lost."""
+        assert self.process
+        self.process.wait()
+        lost = 0
+        for path in self.files():
+            size, synced = path.stat().st_size, read_mark(path, "user.synced")
+            if synced < size:
+                os.truncate(path, synced)
+                lost += size - synced
+        return lost
+
+    def time_spent(self) -> "Spent":
+        """What the running process has spent on a core, in the queue for one, and in syncs."""
+        running = queued = 0
+        assert self.process
+        for task in Path(f"/proc/{self.process.pid}/task").glob("*"):
+            with contextlib.suppress(OSError):
+                counts = (task / "schedstat").read_text().split()
+                running, queued = running + int(counts[0]), max(queued, int(counts[1]))
+        return Spent(self.started_at, running / 1e9, queued / 1e9, read_mark(self.log, "user.sync_ns") / 1e9)
 
     def read_tally(self) -> Tally:
         """The kinds, numbers and bytes of the messages that it has logged since the last call."""
         if not self.process:
             return []
-        with open(f"{self.data}.log", "rb") as log:
+        with open(self.log, "rb") as log:
             log.seek(self.tallied)
             text = log.read().rpartition(b"\n")[0]
         self.tallied += len(text)
@@ -144,9 +186,11 @@ class Node:
         while self.connections:
             self.connections.pop()[1].close()
 
-    async def call(self, path: str, body: Json | None = None, key: str | None = None) -> tuple[int, Json]:
+    async def call(
+        self, path: str, body: Json | None = None, key: str | None = None, method: str | None = None
+    ) -> tuple[int, Json]:
         """The status and the JSON of the answer, or 0 if there is none."""
-        writer = None
+        writer, method = None, method or ("POST" if body else "GET")
         try:
             async with asyncio.timeout(30):
                 if self.connections:
@@ -155,7 +199,7 @@ class Node:
                     token = (self.data / "api-token").read_text().strip()
                     reader, writer = await asyncio.open_connection(str(self.ip), self.port)
                 text = json.dumps(body) if body else ""
-                head = f"{'POST' if body else 'GET'} /v1/{path} HTTP/1.1\r\nHost: {self.ip}:{self.port}\r\n"
+                head = f"{method} /v1/{path} HTTP/1.1\r\nHost: {self.ip}:{self.port}\r\n"
                 head += (
                     f"Content-Type: application/json\r\nContent-Length: {len(text)}\r\nIdempotency-Key: {key}\r\n"
                     * bool(body)
@@ -167,8 +211,9 @@ class Node:
                     answer = json.loads(
                         await reader.readexactly(int(reply.partition(b"content-length:")[2].split()[0]))
                     )
-                self.connections.append((reader, writer, token))
-                writer = None
+                if status != 401:  # Otherwise the token was read just before a restart replaced it.
+                    self.connections.append((reader, writer, token))
+                    writer = None
                 return status, answer
         except (OSError, EOFError, ValueError, IndexError):
             return 0, {}
@@ -197,7 +242,8 @@ class Node:
 
 Link = namedtuple("Link", "index ip port kind dialler target")
 Counts = namedtuple("Counts", "out back packets_out packets_back overflowed late")
-Sample = namedtuple("Sample", "at counts idle_ticks all_ticks")
+Sample = namedtuple("Sample", "at counts idle_ticks all_ticks spent")
+Spent = namedtuple("Spent", "started_at computing waiting_for_core on_disk")
 SETTINGS, COUNTS, UP_AT = struct.Struct("8I"), struct.Struct("32x6Q"), 28  # `struct link` in shaper.c
 
 
@@ -210,6 +256,7 @@ class Mesh:
         self.links: list[Link] = []
         self.shapers: list[subprocess.Popen] = []
         self.addresses: dict[int | str, str] = {}
+        self.environment: dict[str, str] | None = None
         # Each trunk's first road, and the villages beyond that.
         self.trunks: list[tuple[list[Link], list[int]]] = []
         # Each mover's links at home, and away.
@@ -226,6 +273,8 @@ class Mesh:
         full = self.rng.sample(self.phones[1:], len(self.phones) - 1)[: round(args.phones * args.full)]
         for n, phone in enumerate(full):
             phone.kind, phone.is_certified = "full", n < len(full) * args.certified
+        if args.kiosks:
+            self.certify_in_each_village()
         self.uplink = self.link(self.gateway, self.ledger, "uplink")
         self.link(self.agency, self.ledger, "wire")
         self.lay_roads([self.lay_village(village) for village in self.villages])
@@ -242,6 +291,13 @@ class Mesh:
         self.honest = [
             [p for p in village if p not in self.twins and p is not self.gateway] for village in self.villages
         ]
+
+    def certify_in_each_village(self) -> None:
+        """Takes a full node if the village has one. The rest of the map stays the same."""
+        for village in self.villages:
+            if not any(phone.is_certified for phone in village):
+                kiosk = next((phone for phone in village if phone.kind == "full"), village[0])
+                kiosk.kind, kiosk.is_certified = "full", True
 
     def new_place(self) -> tuple[ipaddress.IPv4Address, int]:
         self.places += 1
@@ -281,7 +337,7 @@ class Mesh:
     def lay_roads(self, ends: list[list[Node]]) -> None:
         """Each trunk first grows to its full depth, and then branches anywhere."""
         depth = {0: 0}
-        self.trunks = [([], []) for _ in range(min(TRUNKS, math.ceil((len(ends) - 1) / DEPTH)))]
+        self.trunks = [([], []) for _ in range(min(self.args.trunks, math.ceil((len(ends) - 1) / DEPTH)))]
         for village in range(1, len(ends)):
             first_road, beyond = self.trunks[(village - 1) // DEPTH % len(self.trunks)]
             parent = (
@@ -293,11 +349,11 @@ class Mesh:
             depth[village] = depth[parent] + 1
             beyond.append(village)
 
-    def best_paths(self, extend: Callable[[float, Node], float]) -> dict[Node, float]:
-        """Each phone's least cost from the gateway. `extend` gives the cost of a path with one more node."""
+    def best_paths(self, extend: Callable[[float, Node], float], sources: list[Node]) -> dict[Node, float]:
+        """Each phone's least cost from any source. `extend` gives the cost of a path with one more node."""
         spare = {link.index for _, away in self.moves for link in away}
         costs: dict[Node, float] = {}
-        queue = [(0.0, 0, self.gateway)]
+        queue = sorted((0.0, id(source), source) for source in sources)
         while queue:
             cost, _, node = heapq.heappop(queue)
             if node not in costs:
@@ -308,11 +364,26 @@ class Mesh:
         return {phone: costs[phone] for phone in self.phones}
 
     def hops(self) -> dict[Node, float]:
-        return self.best_paths(lambda hops, _: hops + 1)
+        return self.best_paths(lambda hops, _: hops + 1, [self.gateway])
+
+    def hops_to_certified_node(self) -> dict[Node, float]:
+        return self.best_paths(lambda hops, _: hops + 1, [phone for phone in self.phones if phone.is_certified])
+
+    def whereabouts(self, phones: list[Node]) -> Json:
+        """What sets these phones apart on the map. Hops are medians."""
+        villages = Counter(phone.village for phone in phones).most_common(3)
+        to_gateway, to_certified = self.hops(), self.hops_to_certified_node()
+        return {
+            "villages": " ".join(f"{village} ({count})" for village, count in villages),
+            "full nodes": sum(phone.kind != "light" for phone in phones),
+            "hops to the gateway": spread((to_gateway[phone] for phone in phones), None)[0],
+            "hops to a certified node": spread((to_certified[phone] for phone in phones), None)[0],
+        }
 
     def connected_at(self) -> dict[Node, float]:
         """When the last phone on each phone's first path to the gateway started."""
-        return self.best_paths(lambda at, node: max(at, node.started_at))
+        paths = self.best_paths(lambda at, node: max(at, node.started_at), [self.gateway])
+        return {phone: max(at, self.gateway.started_at) for phone, at in paths.items()}
 
     def forge_into(self, folder: Path, certified: str) -> None:
         trace, accounts = self.scratch / "trace.csv", range(1, self.args.phones + self.args.strangers + 1)
@@ -347,7 +418,8 @@ class Mesh:
             list(pool.map(shutil.copytree, itertools.repeat(self.folder / "all"), folders))
 
     def longest_run(self) -> float:
-        return (len(self.args.phases) + 2) * (max(self.args.seconds, 60) + self.args.limit + self.args.rest)
+        phase = max(self.args.seconds, 60) + self.args.limit + self.args.rest
+        return (len(self.args.phases) + 2) * phase + self.args.patchy * ("patchy" in self.args.phases)
 
     def payments_elsewhere(self) -> Iterator[str]:
         """Rows of a trace, enough for the longest possible run. Strangers trade in villages, as the phones do."""
@@ -366,6 +438,17 @@ class Mesh:
         if self.elsewhere and self.elsewhere.process and self.elsewhere.process.stdin:
             self.elsewhere.process.stdin.write(f"{round(self.args.elsewhere * share)}\n".encode())
             self.elsewhere.process.stdin.flush()
+
+    def mark_syncs(self) -> None:
+        """From now on each node's syncs leave marks. What its disk already has is durable."""
+        library = self.scratch / "sync_marks.so"
+        source = Path(__file__).with_name("sync_marks.c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
+        self.environment = os.environ | {"LD_PRELOAD": str(library)}
+        os.setxattr(library, "user.synced", bytes(8))  # This fails at once if the disk cannot keep marks.
+        for phone in self.phones:
+            for path in phone.files():
+                os.setxattr(path, "user.synced", path.stat().st_size.to_bytes(8, sys.byteorder))
 
     def start_shapers(self) -> None:
         program, table = self.scratch / "shaper", self.scratch / "links"
@@ -439,9 +522,34 @@ class Meter:
             for row in map(str.split, Path("/proc/stat").read_text().splitlines())
             if row[0] in cores
         ]
-        self.samples.append(
-            Sample(now(), self.mesh.counts(), sum(row[3] + row[4] for row in rows), sum(map(sum, rows)))
-        )
+        nodes = [node for node in (self.mesh.ledger, *self.mesh.phones) if node.process and node.is_sampled]
+        spent = {node: node.time_spent() for node in nodes}
+        idle, ticks = sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
+        self.samples.append(Sample(now(), self.mesh.counts(), idle, ticks, spent))
+
+    def time_spent(self, until: float) -> Json:
+        """The percent of the time up to then that each kind of node has spent on each thing, on average.
+
+        A node is sending while the busiest of its links is in use. For the rest of the time it waits for others.
+        """
+        first, last = self.samples[0], min(self.samples[1:], key=lambda sample: abs(sample.at - until))
+        shares = defaultdict(list)
+        for node, late in last.spent.items():
+            early = first.spent[node] if late.started_at < first.at else Spent(late.started_at, 0, 0, 0)
+            sending = 0.0
+            for link in node.links:
+                way = 0 if link.dialler is node else 1
+                sent = last.counts[link.index][way] - first.counts[link.index][way]
+                sending = max(sending, sent / RADIO[link.kind][0])
+            seconds = last.at - max(first.at, late.started_at)
+            if seconds > 1:
+                spent = [b - a for a, b in zip(early[1:], late[1:], strict=True)]
+                shares[node.kind].append([100 * part / seconds for part in (*spent, sending)])
+        names = (*Spent._fields[1:], "sending")
+        return {
+            kind: {name: round(sum(row[n] for row in rows) / len(rows), 1) for n, name in enumerate(names)}
+            for kind, rows in shares.items()
+        }
 
     async def keep_sampling(self) -> None:
         while True:
@@ -464,7 +572,8 @@ class Meter:
                 busiest[link.kind] = round(max(busiest[link.kind], rate.out, rate.back))
         return rates, busiest, round((late.idle_ticks - early.idle_ticks) / max(1, late.all_ticks - early.all_ticks), 2)
 
-    def read(self) -> Json:
+    def read(self, until: float = math.inf) -> Json:
+        """`until` ends `time_spent` early, so that it leaves the slowest tenth out."""
         self.sampling.cancel()
         self.sample()
         mesh, seconds, used = self.mesh, self.samples[-1].at - self.samples[0].at, defaultdict(list)
@@ -487,6 +596,7 @@ class Meter:
         packets = sum(rate.packets_out + rate.packets_back for rate in rates)
         figures: Json = {
             "seconds": round(seconds),
+            "time_spent": self.time_spent(min(until, self.samples[-1].at)),
             "busiest_B_s": busiest,
             "busiest_10s_B_s": {kind: max(span[1][kind] for span in spans) for kind in busiest},
             "all_trunks_B_s": [

@@ -16,7 +16,7 @@ import sys
 
 import catchment
 import catchment_mesh
-from catchment_mesh import RADIO, Json, Meter, now, say
+from catchment_mesh import RADIO, Json, Meter, say
 
 REPORT_S, SQUEEZE_S = 20, 60
 
@@ -50,8 +50,9 @@ class Narrow(catchment.Run):
             meter = Meter(self.mesh)
             await asyncio.sleep(REPORT_S)
             figures = meter.read()
+            self.waits.read()
             waiting = {
-                "cannot_sign": sum(self.ready_at.get(p, now()) < p.started_at for p in self.mesh.phones),
+                "states": self.waits.states(),
                 "open": sum(not p.final_at() for p in self.payments),
             }
             shown = ("all_trunks_B_s", "busiest_B_s", "machine", "sent_by_each")
@@ -59,6 +60,7 @@ class Narrow(catchment.Run):
 
 
 if __name__ == "__main__":
-    catchment_mesh.VILLAGE, catchment_mesh.TRUNKS = 20, 1
+    catchment_mesh.VILLAGE = 20
+    sys.argv += ["--trunks", "1"]
     set_road_rate(int(sys.argv.pop(1)))
     catchment.main(Narrow)

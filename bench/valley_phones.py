@@ -21,7 +21,7 @@ import rig
 import rule
 import settled
 from catchment import Run, pause
-from catchment_mesh import Json, Link, Mesh, Meter, Node, now, spread
+from catchment_mesh import TRUNKS, Json, Link, Mesh, Meter, Node, now, spread
 from valley_machine import LEDGER_PORT, Machine, fingerprint
 from valley_plan import CUT_OFF, LOSES_POWER, Order, Phone, Plan
 
@@ -36,7 +36,7 @@ class Catchment(Mesh):
         # Only the certified half of the full nodes fit the disk that loses its power, which has 8 GiB.
         full, certified = (0.005, 1) if number == LOSES_POWER else (0.01, 0.5)
         args = argparse.Namespace(kestrel=kestrel, phones=plan.phones, seed=plan.seed + number, limit=plan.join)
-        vars(args).update(full=full, certified=certified, warm=True, join_rate=50)
+        vars(args).update(full=full, certified=certified, warm=True, join_rate=50, trunks=TRUNKS, kiosks=False)
         vars(args).update(phases=[], cut="uplink", cheats=0, elsewhere=0, tally=False, verbose=False)
         self.next_ip: str | None = None
         super().__init__(args, data)
