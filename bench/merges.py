@@ -1,9 +1,15 @@
 #!/usr/bin/env python3
-"""Every case of `merge.py` on one trace, side by side and each on its own cores. It needs 32.
+"""Merges, side by side and each on its own cores.
+
+    merges.py KESTREL [--scale F] [--phones N,N,...] [merge_phones.py's options]
+
+The main job: `merge_phones.py` with no phones and with 3,000, on one forged economy. Prints the table of their figures.
+At full size it needs 32 cores and half an hour, and with --scale 0.05 six cores and about three minutes.
 
     merges.py KESTREL TRACE.csv FOLDER prepare|run|check [CASE...]
 
-The three steps share the folder. Equal dumps are checked once. Prints a line for each case.
+Every case of `merge.py` on one trace, which needs 32 cores. The three steps share the folder. Equal dumps are checked
+once. Prints a line for each case.
 """
 
 import argparse
@@ -15,6 +21,8 @@ import sys
 import time
 from pathlib import Path
 from typing import NamedTuple
+
+import merge_table
 
 BENCH = Path(__file__).parent
 
@@ -89,6 +97,8 @@ def main(args: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
+    if len(sys.argv) == 2 and sys.argv[1][0] != "-" or len(sys.argv) > 2 and sys.argv[2].startswith("--"):
+        sys.exit(merge_table.main(sys.argv[1:]))
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel")
     cli.add_argument("trace")

@@ -88,6 +88,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [slices](slices.md) | A large bundle goes in slices, each admitted as it arrives. |
 | | [day-clock](day-clock.md) | Sends are dated by the day, and claimed in batches. |
 | | [merge-aims](merge-aims.md) | Each aim of a merge, and the designs that were measured for it. |
+| | [merge-with-phones](merge-with-phones.md) | Where the time of a merge with a ledger and 3,000 phones goes, and what keeps their queries off the bridge. |
 | | [final-figures](final-figures.md) | This version against 4dd88e3a and the baseline. |
 | | [cost-of-the-right-answers](cost-of-the-right-answers.md) | Order tags, named heads and the other fixes take a full-size merge from 320 s to 392 s. |
 | | [anchored-valley](anchored-valley.md) | Merging with a valley that had a gateway, its floor, and fewer ledger signatures. |
