@@ -1,5 +1,6 @@
 //! The names of things, and how people write them.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -24,7 +25,7 @@ pub enum BadText {
 }
 
 /// A BLAKE3 hash. The rule orders hashes as their hex text is ordered.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hash(pub [u8; 32]);
 
 impl Hash {
@@ -33,7 +34,7 @@ impl Hash {
 }
 
 /// An account: the hash of the public key that its `open` reveals.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 32]);
 
 impl Address {
@@ -42,6 +43,34 @@ impl Address {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
     }
 }
+
+/// Gives a name of 32 bytes the order of those bytes. The derived order is the same, but calls `memcmp` at each step of each
+/// look-up in a map.
+macro_rules! order_as_bytes {
+    ($name:ty) => {
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                for (ours, theirs) in self.0.as_chunks().0.iter().zip(other.0.as_chunks().0) {
+                    if ours != theirs {
+                        return u64::from_be_bytes(*ours).cmp(&u64::from_be_bytes(*theirs));
+                    }
+                }
+                Ordering::Equal
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+    };
+}
+
+order_as_bytes!(Hash);
+order_as_bytes!(Address);
 
 /// Names one block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -156,6 +185,15 @@ impl FromStr for BlockId {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn hashes_and_addresses_sort_as_their_bytes_do(ours: [u8; 32], mut theirs: [u8; 32], shared in 0..=32_usize) {
+            theirs[..shared].copy_from_slice(&ours[..shared]);
+            assert_eq!(Hash(ours).cmp(&Hash(theirs)), ours.cmp(&theirs));
+            assert_eq!(Address(ours).cmp(&Address(theirs)), ours.cmp(&theirs));
+        }
+    }
 
     #[test]
     fn an_id_reads_back_and_any_mistyped_character_of_an_address_is_noticed() {
