@@ -49,8 +49,7 @@ impl<D: Disk> Device<D> {
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
         self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
         self.standings.gossip.link_up(peer, address, self.cx.identity.address());
-        self.cx.router.link_up(peer, address);
-        self.cx.relay.link_up(peer, address);
+        self.cx.transport_link_up(peer, address, kestrel_mesh::Neighbour::Closed);
         self.circuits.switch.link_up(peer, address);
     }
 
@@ -63,6 +62,7 @@ impl<D: Disk> Device<D> {
             Message::Light(light) if is_relayed(&light) && !signer_of(&light).is_some_and(|it| self.is_closed(&it)) => {
                 return self.receive_for_light_wallets(peer, light, bytes);
             }
+            Message::Mesh(frame) => return self.hear_frame(peer, frame),
             Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
             Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => self.hear_gateway_message(peer, recorded),
             Message::Restart { .. } => self.hang_up(peer),
@@ -77,6 +77,9 @@ impl<D: Disk> Device<D> {
             let known = self.closed_relays.keys.entry(address).or_default();
             if !known.is_told {
                 known.is_told = tell_standing(&self.role, &mut self.cx, peer, &address);
+            }
+            if self.uses_mesh() {
+                continue;
             }
             let route = self.review_closed_route(peer, address);
             if self.cx.router.heard(peer) != route.as_ref() {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::search::Key;
-use crate::wire::{Stream, encode};
+use crate::wire::{LARGE_BYTES, SMALL_BYTES, Stream, encode};
 
 /// A hash.
 pub type Digest = [u8; 32];
@@ -44,6 +44,8 @@ pub enum Kind {
     Page,
     /// The head of an asker who has lost her chain. It spreads over 16 links at once, even with no node in reach.
     LostChain,
+    /// The blocks of a full node whose circuits bring nothing. It stays open, so that its relays know whose bundles to carry.
+    Starved,
 }
 
 /// What a wallet wants to know.
@@ -74,14 +76,16 @@ pub struct Ask {
     pub seal: Vec<u8>,
 }
 
-/// A node's whole present word on a question, so a later one replaces an earlier one.
+/// A node's word on a question.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     /// Whether it says only that the node holds the question, and will answer when it can.
     pub is_held: bool,
+    /// How many full answers it adds to. Those reach the asker first. With none it is the node's whole word, and replaces them.
+    pub follows: u8,
     /// The node's key and certificate. They cross a link again only when they change.
     pub signer: Vec<u8>,
-    /// What it says, and its signature, which must cover [`Question::digest`] and `is_held`.
+    /// What it says, and its signature, which must cover the question, `is_held` and `follows`.
     pub body: Vec<u8>,
 }
 
@@ -99,8 +103,13 @@ impl Tier {
 }
 
 impl Kind {
-    /// The most bytes in the body of such a question, or of its answer.
+    /// The most bytes in the body of such a question. Each link on its way holds it until it ends.
     pub fn most_bytes(self) -> usize {
+        if self.stream() == Stream::Bulk { LARGE_BYTES } else { SMALL_BYTES }
+    }
+
+    /// The same for its answer. An asker cannot know how much news a watch will bring.
+    pub fn most_answer_bytes(self) -> usize {
         self.stream().most_body_bytes()
     }
 
@@ -109,13 +118,13 @@ impl Kind {
         match self {
             Self::Check | Self::Payee | Self::LostChain => Stream::Urgent,
             Self::Watch | Self::Head => Stream::Routine,
-            Self::Page => Stream::Bulk,
+            Self::Page | Self::Starved => Stream::Bulk,
         }
     }
 
     /// Whether it stays open after its first full answer.
     pub(crate) fn stands(self) -> bool {
-        matches!(self, Self::Watch | Self::Head | Self::LostChain)
+        matches!(self, Self::Watch | Self::Head | Self::LostChain | Self::Starved)
     }
 }
 
@@ -152,12 +161,12 @@ impl Answer {
     }
 
     pub(crate) fn fits(&self, kind: Kind) -> bool {
-        self.body.len() <= kind.most_bytes() && self.signer.len() <= MOST_CREDENTIAL_BYTES
+        self.body.len() <= kind.most_answer_bytes() && self.signer.len() <= MOST_CREDENTIAL_BYTES
     }
 }
 
 impl Renewal {
     pub(crate) fn fits(&self) -> bool {
-        self.body.len() <= Kind::Watch.most_bytes() && self.signer.len() <= MOST_CREDENTIAL_BYTES
+        self.body.len() <= SMALL_BYTES && self.signer.len() <= MOST_CREDENTIAL_BYTES
     }
 }

@@ -78,6 +78,8 @@ struct Open {
     held_since: Option<Duration>,
     signed: Option<Signed>,
     has_been_signed: bool,
+    /// Whether an ask has ended after a full answer, so that later answers may have been missed.
+    has_lost_answers: bool,
     sign_at: Duration,
     /// How many asks in a row have ended soon after they were signed.
     losses: u32,
@@ -110,9 +112,15 @@ impl Asking {
         }
     }
 
-    pub fn ask(&mut self, now: Duration, table: &mut Table, kind: Kind, needs: Tier, body: Vec<u8>) -> Digest {
+    pub fn question(&mut self, kind: Kind, needs: Tier, body: Vec<u8>) -> Question {
+        Question { asker: self.me, kind, needs, challenge: self.draw(), body }
+    }
+
+    pub fn ask(&mut self, now: Duration, table: &mut Table, question: Question) -> Digest {
+        let kind = question.kind;
+        self.take_events(now, table);
+        let follows_loss = self.open.get(&kind).is_some_and(|open| open.has_lost_answers);
         self.withdraw(now, table, kind);
-        let question = Question { asker: self.me, kind, needs, challenge: self.draw(), body };
         let (digest, waiting_since) = (question.digest(), Some(now));
         let (searching_since, held_since, signed) = (None, None, None);
         let open = Open {
@@ -122,7 +130,8 @@ impl Asking {
             searching_since,
             held_since,
             signed,
-            has_been_signed: false,
+            has_been_signed: follows_loss,
+            has_lost_answers: false,
             sign_at: now,
             losses: 0,
         };
@@ -132,8 +141,13 @@ impl Asking {
 
     pub fn withdraw(&mut self, now: Duration, table: &mut Table, kind: Kind) {
         self.take_events(now, table);
-        self.open.remove(&kind);
-        table.close_own(self.slot(kind));
+        if self.open.remove(&kind).is_some() {
+            table.close_own(self.slot(kind));
+        }
+    }
+
+    pub fn stands(&self, kind: Kind) -> bool {
+        self.open.get(&kind).is_some_and(|open| !open.has_lost_answers)
     }
 
     pub fn take_events(&mut self, now: Duration, table: &mut Table) {
@@ -172,11 +186,12 @@ impl Asking {
             let needs = open.question.needs;
             let is_reachable = router.is_claimed(needs) || kind == Kind::LostChain;
             if open.has_just_timed_out(clock, is_reachable) {
+                self.heard.retain(|heard| !matches!(heard, Heard::Silence { kind: other, .. } if *other == kind));
                 self.heard.push(Heard::Silence { kind, question: open.digest });
             }
             // An ask is signed only when it can leave, so that it is not stale by then.
             if !is_reachable || open.needs_new_ask(clock, self.ledger_heard_since) {
-                open.signed = None;
+                open.has_lost_answers |= open.signed.take().is_some_and(|signed| signed.is_settled);
                 table.close_own(self.slot(kind));
             }
             if is_reachable {
@@ -257,6 +272,7 @@ impl Open {
 
     fn note_end(&mut self, now: Duration) {
         let Some(signed) = self.signed.take() else { return };
+        self.has_lost_answers |= signed.is_settled;
         self.losses = if now < signed.at + Timer::Linger.period() { self.losses + 1 } else { 0 };
         self.sign_at = now + Timer::Retry.period() * (1 << self.losses.min(MOST_DOUBLINGS));
     }

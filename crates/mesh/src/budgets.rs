@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Kind;
 use crate::entry::Slot;
 use crate::rate::{Bucket, Rate};
+use crate::wire::Stream;
 
 /// The asks of one slot that a relay takes in.
 const ASKS: Rate = Rate::new(32, 200);
@@ -58,7 +58,8 @@ impl Budgets {
         if Some(serial) <= budget.highest_spread {
             return Some(serial) == budget.highest_spread;
         }
-        let is_paid = budget.spreads.take(if slot.kind == Kind::Page { SPREAD_PAGES } else { SPREAD_ASKS }, now);
+        let is_paid =
+            budget.spreads.take(if slot.kind.stream() == Stream::Bulk { SPREAD_PAGES } else { SPREAD_ASKS }, now);
         if is_paid {
             budget.highest_spread = Some(serial);
         }

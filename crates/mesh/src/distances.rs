@@ -29,9 +29,17 @@ const MOVING: Surcharge = Surcharge { links: 12, up_to: 32 };
 /// A closed key relays only as a last resort.
 const CLOSED: Surcharge = Surcharge { links: 32, up_to: 40 };
 
-/// The links to the nearest node of each [`Tier`], in that order. More than 64 means that there is none.
+/// The start of a device's address.
+pub type Name = [u8; 4];
+
+/// How far a device is from the nodes that can answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Distances(pub [u8; 3]);
+pub struct Distances {
+    /// The links to the nearest node of each [`Tier`], in that order. More than 64 means that there is none.
+    pub links: [u8; 3],
+    /// The best of those nodes, or the gateway if that is the ledger. Two neighbours that name different ones are on a border.
+    pub end: Name,
+}
 
 /// The links that lead to one tier.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -49,8 +57,11 @@ pub(crate) struct Ways {
 pub(crate) struct Router {
     links: BTreeMap<LinkId, Link>,
     targets: [Target; 3],
+    me: Name,
     own: Option<Tier>,
     is_moving: bool,
+    /// Grows whenever the ways have been chosen again.
+    pub revision: u64,
     /// Whether the ways must be chosen again.
     has_news: bool,
 }
@@ -89,7 +100,14 @@ struct Surcharge {
 
 impl Distances {
     /// No node is in reach.
-    pub const NONE: Self = Self([INFINITE; 3]);
+    pub const NONE: Self = Self { links: [INFINITE; 3], end: [0; 4] };
+    /// The ledger's own.
+    pub const AT_LEDGER: Self = Self { links: [0; 3], end: [0; 4] };
+
+    /// The best kind of node in reach, and the links to it.
+    pub fn best(self) -> Option<(Tier, u8)> {
+        Tier::ALL.into_iter().zip(self.links).rfind(|(_, links)| *links < INFINITE)
+    }
 }
 
 impl Ways {
@@ -102,6 +120,18 @@ impl Ways {
 }
 
 impl Router {
+    pub fn new(me: Name) -> Self {
+        Self { me, ..Self::default() }
+    }
+
+    pub fn note_announced(&mut self, id: LinkId, told: Distances) {
+        self.links.entry(id).and_modify(|link| link.told = told);
+    }
+
+    pub fn claimed_by(&self, id: LinkId) -> Option<Distances> {
+        Some(self.links.get(&id)?.claimed)
+    }
+
     pub fn link_up(&mut self, id: LinkId, neighbour: Neighbour) {
         let (claimed, told) = (Distances::NONE, Distances::NONE);
         let (rises, heard) = Default::default();
@@ -165,6 +195,7 @@ impl Router {
         }
         let mut has_changed = false;
         if std::mem::take(&mut self.has_news) {
+            self.revision += 1;
             for tier in Tier::ALL {
                 has_changed |= self.choose(clock, tier);
             }
@@ -198,10 +229,13 @@ impl Router {
 
     /// The announcement that is due on a link. Only a rise is ever held back for long.
     pub fn take_due(&mut self, clock: &mut Clock, id: LinkId) -> Option<Distances> {
-        let mut next = Distances(Tier::ALL.map(|tier| self.offer(tier, id)));
+        let mut next = Distances { links: Tier::ALL.map(|tier| self.offer(tier, id)), ..Distances::NONE };
+        if let Some((tier, _)) = next.best() {
+            next.end = self.end(tier, id);
+        }
         let link = self.links.get_mut(&id)?;
         let mut gap = Timer::AnnounceShorter;
-        for ((next, told), rises) in next.0.iter_mut().zip(link.told.0).zip(link.rises) {
+        for ((next, told), rises) in next.links.iter_mut().zip(link.told.links).zip(link.rises) {
             if *next > told && !clock.reached(rises.ready_at(RISES)) {
                 *next = told;
             }
@@ -212,11 +246,21 @@ impl Router {
         if next == link.told || link.told_at.is_some_and(|at| !clock.expired(gap, at)) {
             return None;
         }
-        for ((next, told), rises) in next.0.iter().zip(link.told.0).zip(&mut link.rises) {
+        for ((next, told), rises) in next.links.iter().zip(link.told.links).zip(&mut link.rises) {
             rises.spend(RISES, clock.now, next.saturating_sub(told).into());
         }
         (link.told, link.told_at) = (next, Some(clock.now));
         Some(next)
+    }
+
+    /// The end that a neighbour should be told of. A device beside the ledger is itself the gateway.
+    fn end(&self, tier: Tier, to: LinkId) -> Name {
+        let [_, nearest] = self.ways(tier).next_hops(Some(to));
+        match nearest.and_then(|id| self.claimed_by(id)) {
+            _ if self.own == Some(Tier::Ledger) => Distances::AT_LEDGER.end,
+            Some(theirs) if self.own < Some(tier) && theirs.best() != Some((Tier::Ledger, 0)) => theirs.end,
+            _ => self.me,
+        }
     }
 
     /// The distance that a neighbour should be told.
@@ -237,10 +281,12 @@ impl Router {
 impl Link {
     /// This device's distance by this link.
     fn distance(&self, tier: Tier) -> Option<u8> {
-        let links = self.claimed.0[tier as usize].saturating_add(1);
+        let links = self.claimed.links[tier as usize].saturating_add(1);
         match self.neighbour {
             _ if links >= INFINITE => None,
             Neighbour::Open => Some(links),
+            // Nobody takes a closed key's own answers.
+            Neighbour::Closed if links == 1 => None,
             Neighbour::Closed => Some(CLOSED.add_to(links)),
         }
     }

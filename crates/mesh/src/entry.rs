@@ -56,8 +56,8 @@ pub(crate) struct Entry {
 
 pub(crate) struct Inbound {
     pub label: Label,
-    /// Whether it has yet to get the reply.
-    pub is_owed: bool,
+    /// How many of the reply's last answers it has yet to get.
+    pub owed: usize,
 }
 
 pub(crate) struct Outbound {
@@ -68,7 +68,7 @@ pub(crate) struct Outbound {
     pub is_in_window: bool,
 }
 
-/// The latest answer.
+/// The latest answer, and those that it adds to.
 pub(crate) struct Reply {
     /// None if this device's server gave it.
     pub from: Option<LinkId>,
@@ -76,8 +76,10 @@ pub(crate) struct Reply {
     pub digest: Digest,
     /// The hash of its signer.
     pub signer: Digest,
-    /// None once it has been dropped to save memory.
-    pub answer: Option<Arc<Answer>>,
+    /// How many answers it has.
+    pub count: usize,
+    /// The last of those, in order. The earlier ones have been dropped to save memory.
+    pub answers: Vec<Arc<Answer>>,
     /// Whether this or an earlier one was a full answer. Later ones then count only if they come the same way.
     pub is_settled: bool,
     /// Whether no later one can come.
@@ -114,7 +116,7 @@ impl Entry {
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.inbound.values().all(|inbound| !inbound.is_owed)
+        self.inbound.values().all(|inbound| inbound.owed == 0)
     }
 
     /// Whether its reply came by this link, or for None from this device's server.
@@ -130,6 +132,10 @@ impl Entry {
 
     /// Whether an answer from this source would change anything, and so is worth a signature check.
     pub fn is_news(&self, source: Option<LinkId>, answer: &Answer) -> bool {
+        let earlier = self.reply.as_ref().filter(|reply| reply.is_settled).map_or(0, |reply| reply.count);
+        if answer.follows > 0 && (usize::from(answer.follows) != earlier || answer.is_held) {
+            return false;
+        }
         match &self.reply {
             None => !(answer.is_held && self.search.insists()),
             Some(reply) if reply.is_settled => {

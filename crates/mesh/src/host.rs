@@ -3,7 +3,7 @@
 //! **Invariant.** The transport holds no key and reads no body. Every signature is made or checked here, and [`Costs`] counts
 //! each check.
 
-use crate::{Answer, Ask, Digest, Heartbeat, Question, Renewal};
+use crate::{Answer, Ask, Digest, Heartbeat, LinkId, Question, Renewal};
 
 /// Signs and checks.
 pub trait Host {
@@ -15,6 +15,11 @@ pub trait Host {
 
     /// Whether a node of at least the tier that the question needs has signed this answer to it.
     fn is_good(&mut self, question: &Question, answer: &Answer) -> bool;
+
+    /// What to pass back for a good answer that has come by this link. A full node may know better, or may have to keep it back.
+    fn amend(&mut self, _link: LinkId, _question: &Question, answer: Answer) -> Option<Answer> {
+        Some(answer)
+    }
 
     /// Whether the node that it names has signed it.
     fn is_good_renewal(&mut self, renewal: &Renewal) -> bool;

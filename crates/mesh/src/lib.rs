@@ -47,7 +47,7 @@
 //! kiosk.poll(now, &mut Trusting);
 //! for request in kiosk.requests() {
 //!     if let Request::Asked { ticket, .. } = request {
-//!         kiosk.answer(now, ticket, Answer { is_held: false, signer: Vec::new(), body: b"yes".to_vec() })?;
+//!         kiosk.answer(now, ticket, Answer { is_held: false, follows: 0, signer: Vec::new(), body: b"yes".to_vec() })?;
 //!     }
 //! }
 //! send(&mut kiosk, &mut wallet)?;
@@ -77,7 +77,7 @@ pub mod wire;
 
 pub use ask::{Answer, Ask, Asker, Digest, Kind, MOST_CREDENTIAL_BYTES, Question, Renewal, Tier};
 pub use asking::Heard;
-pub use distances::Distances;
+pub use distances::{Distances, Name};
 pub use heartbeats::Heartbeat;
 pub use host::{Costs, Host};
 pub use mesh::{LinkId, Mesh, Neighbour, Output, Reach, Request, Role, Ticket, TooLarge, Usage};

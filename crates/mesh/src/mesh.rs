@@ -16,7 +16,7 @@ use crate::planted::Bug;
 use crate::table::{Context, Table};
 use crate::timer::Clock;
 use crate::wire::{CREDIT, Frame, Offence, Stream};
-use crate::{Answer, Ask, Asker, Costs, Digest, Heard, Heartbeat, Host, Kind, Now, Renewal, Tier};
+use crate::{Answer, Ask, Asker, Costs, Digest, Distances, Heard, Heartbeat, Host, Kind, Now, Question, Renewal, Tier};
 
 /// The host's number for a link. It is never used again after the link has ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +37,10 @@ pub enum Role {
     /// It answers nothing, as a light wallet, or a full node that is behind.
     #[default]
     Relay,
-    /// It answers as a node of this tier. A gateway that keeps up with the ledger is of [`Tier::Ledger`].
+    /// It answers as a node of this tier.
     Node(Tier),
+    /// It is a certified node that keeps up with the ledger beside it. It answers for the ledger, and passes on the ledger's distance.
+    Gateway,
     /// It is the ledger, and signs heartbeats.
     Ledger,
 }
@@ -52,6 +54,8 @@ pub struct Reach {
     pub heartbeat: Option<Heartbeat>,
     /// Whether two have come in a row, which takes a path to the ledger.
     pub is_ledger_proved: bool,
+    /// Whether any come at all, even if this device's calendar is too far off to believe them. That proves nothing.
+    pub has_heartbeats: bool,
 }
 
 /// Names an ask that a server has been given.
@@ -71,7 +75,7 @@ pub enum Request {
         ticket: Ticket,
         /// The host has found it authentic.
         ask: Arc<Ask>,
-        /// The link that it came by, or None if it is the own wallet's.
+        /// The link that it came by. The own wallet's asks go to other nodes.
         link: Option<LinkId>,
         /// How many links it has crossed, by the relays' word.
         links: u8,
@@ -120,7 +124,8 @@ pub struct Mesh {
 impl Mesh {
     /// `seed` must be secret, and new at each start.
     pub fn new(me: Asker, seed: &[u8; 32]) -> Self {
-        let (role, router, heartbeats, table, pipes, costs) = Default::default();
+        let (role, heartbeats, table, pipes, costs) = Default::default();
+        let router = Router::new(std::array::from_fn(|index| me.0[index]));
         Self { role, router, heartbeats, table, asking: Asking::new(me, seed), pipes, costs }
     }
 
@@ -141,6 +146,11 @@ impl Mesh {
         self.table.link_down(now.uptime, link);
     }
 
+    /// A neighbour was told these distances before its link came up here. They are withdrawn if they are not true.
+    pub fn note_announced(&mut self, link: LinkId, distances: Distances) {
+        self.router.note_announced(link, distances);
+    }
+
     /// Whether this phone has lately changed its neighbours, so that others should prefer another relay.
     pub fn set_moving(&mut self, is_moving: bool) {
         self.router.set_moving(is_moving);
@@ -153,6 +163,7 @@ impl Mesh {
         if outcome.is_err() {
             self.link_down(now, link);
         }
+        self.asking.take_events(now.uptime, &mut self.table);
         outcome
     }
 
@@ -169,10 +180,12 @@ impl Mesh {
         items.into_iter().try_for_each(|(stream, item)| self.table.hear(&mut context, link, stream, item))
     }
 
-    /// Does all that is due. Then [`Self::answers`] and [`Self::requests`] may have news.
-    pub fn poll(&mut self, now: Now, host: &mut dyn Host) -> Output {
-        self.costs.polls += 1;
-        let clock = &mut Clock::at(now);
+    /// Does what [`Self::poll`] does, but makes no frames. A host that calls it first can answer within the same wake-up.
+    pub fn review(&mut self, now: Now, host: &mut dyn Host) {
+        self.review_at(&mut Clock::at(now), host);
+    }
+
+    fn review_at(&mut self, clock: &mut Clock, host: &mut dyn Host) {
         if self.router.review(clock) {
             self.table.review_all();
         }
@@ -184,6 +197,13 @@ impl Mesh {
         self.asking.poll(clock, host, &mut self.table, &self.router, self.heartbeats.are_coming());
         self.table.sweep(clock);
         self.table.schedule(clock, &self.router);
+    }
+
+    /// Does all that is due. Then [`Self::answers`] and [`Self::requests`] may have news.
+    pub fn poll(&mut self, now: Now, host: &mut dyn Host) -> Output {
+        self.costs.polls += 1;
+        let clock = &mut Clock::at(now);
+        self.review_at(clock, host);
         let mut frames = Vec::new();
         for (link, pipe) in &mut self.pipes {
             let (distances, heartbeat) = (self.router.take_due(clock, *link), self.heartbeats.take_due(*link));
@@ -212,6 +232,26 @@ impl Mesh {
         self.router.distance(tier)
     }
 
+    /// What the neighbour on a link last claimed.
+    pub fn claimed_by(&self, link: LinkId) -> Option<Distances> {
+        self.router.claimed_by(link)
+    }
+
+    /// Changes whenever the result of one of the last four calls may have.
+    pub fn revision(&self) -> u64 {
+        self.router.revision
+    }
+
+    /// Whether an ask of this asker and kind is here.
+    pub fn holds(&self, asker: Asker, kind: Kind) -> bool {
+        self.table.holds(asker, kind)
+    }
+
+    /// Whether anything waits for [`Self::requests`].
+    pub fn has_requests(&self) -> bool {
+        !self.table.requests.is_empty()
+    }
+
     /// The open asks of owners who have lost their chains, each with every link that has brought it.
     pub fn lost_chains(&self) -> Vec<(LinkId, Arc<Ask>)> {
         self.table.lost_chains()
@@ -238,10 +278,22 @@ impl Mesh {
     /// Opens a question in place of the last of its kind, and returns its [`crate::Question::digest`]. The transport keeps
     /// it open, whatever happens to links and nodes, until it has its last answer.
     pub fn ask(&mut self, now: Now, kind: Kind, needs: Tier, body: Vec<u8>) -> Result<Digest, TooLarge> {
-        if body.len() > kind.most_bytes() {
+        let question = self.asking.question(kind, needs, body);
+        self.ask_question(now, question)
+    }
+
+    /// The same for a wallet that has drawn the challenge itself. It must be the asker.
+    pub fn ask_question(&mut self, now: Now, question: Question) -> Result<Digest, TooLarge> {
+        if question.body.len() > question.kind.most_bytes() {
             return Err(TooLarge);
         }
-        Ok(self.asking.ask(now.uptime, &mut self.table, kind, needs, body))
+        Ok(self.asking.ask(now.uptime, &mut self.table, question))
+    }
+
+    /// Whether the question of this kind is open, and has missed no answer. One whose path has broken is signed again, and its
+    /// answers then start afresh.
+    pub fn stands(&self, kind: Kind) -> bool {
+        self.asking.stands(kind)
     }
 
     /// Closes a question with none to follow, as a head is closed once the owner has signed.
@@ -259,7 +311,12 @@ impl Mesh {
         let claimed = Tier::ALL.into_iter().rfind(|tier| self.router.is_claimed(*tier));
         let is_believed = Bug::TrustsDistance.is_planted() && claimed == Some(Tier::Ledger);
         let is_ledger_proved = self.heartbeats.is_steady() || is_believed;
-        Reach { claimed, heartbeat: self.heartbeats.live().cloned(), is_ledger_proved }
+        Reach {
+            claimed,
+            heartbeat: self.heartbeats.live().cloned(),
+            is_ledger_proved,
+            has_heartbeats: self.heartbeats.are_coming(),
+        }
     }
 }
 
@@ -274,9 +331,9 @@ impl Mesh {
         let tier = match role {
             Role::Relay => None,
             Role::Node(tier) => Some(tier),
-            Role::Ledger => Some(Tier::Ledger),
+            Role::Gateway | Role::Ledger => Some(Tier::Ledger),
         };
-        self.router.set_own(tier);
+        self.router.set_own(if role == Role::Gateway { Some(Tier::Certified) } else { tier });
         self.table.set_serves(now.uptime, tier);
     }
 
@@ -285,7 +342,12 @@ impl Mesh {
         std::mem::take(&mut self.table.requests)
     }
 
-    /// Sends an answer in place of any that is still waiting. One under a ticket that has ended is dropped.
+    /// Ends an ask that has been answered. Its asker hears of that, and asks again.
+    pub fn close(&mut self, now: Now, ticket: Ticket) {
+        self.table.close(now.uptime, ticket);
+    }
+
+    /// Sends an answer. One under a ticket that has ended is dropped.
     pub fn answer(&mut self, now: Now, ticket: Ticket, answer: Answer) -> Result<(), TooLarge> {
         if !answer.fits(ticket.slot.kind) {
             return Err(TooLarge);

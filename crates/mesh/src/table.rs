@@ -21,7 +21,8 @@ use crate::search::{Search, WIDEST_ROUND};
 use crate::timer::{Clock, Timer};
 use crate::wire::{Item, Label, Offence, Stream, encode};
 use crate::{
-    Answer, Ask, Costs, Digest, Host, Kind, LinkId, MOST_CREDENTIAL_BYTES, Neighbour, Renewal, Request, Ticket, Tier,
+    Answer, Ask, Asker, Costs, Digest, Host, Kind, LinkId, MOST_CREDENTIAL_BYTES, Neighbour, Renewal, Request, Ticket,
+    Tier,
 };
 
 /// About what an entry takes in memory besides its ask and its answer, and what a budget takes.
@@ -60,6 +61,7 @@ pub(crate) struct Table {
     links: BTreeMap<LinkId, Link>,
     /// The entries whose links may be due something new.
     changed: BTreeSet<Slot>,
+    lost_chains: BTreeSet<Slot>,
     budgets: Budgets,
     serves: Option<Tier>,
     ask_bytes: usize,
@@ -153,8 +155,12 @@ impl Table {
     }
 
     pub fn lost_chains(&self) -> Vec<(LinkId, Arc<Ask>)> {
-        let entries = self.entries.values().filter(|entry| entry.ask.question.kind == Kind::LostChain && !entry.is_own);
+        let entries = self.lost_chains.iter().map(|slot| &self.entries[slot]).filter(|entry| !entry.is_own);
         entries.flat_map(|entry| entry.inbound.keys().map(|id| (*id, entry.ask.clone()))).collect()
+    }
+
+    pub fn holds(&self, asker: Asker, kind: Kind) -> bool {
+        [Age::Fresh, Age::Stale].iter().any(|age| self.entries.contains_key(&Slot { asker, kind, age: *age }))
     }
 
     fn slots_where(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Slot> {
@@ -188,6 +194,15 @@ impl Table {
         let Some(entry) = self.entries.get(&ticket.slot) else { return };
         if entry.subject == ticket.subject && entry.is_served && entry.is_news(None, &answer) {
             self.accept(now, ticket.slot, None, answer, false);
+        }
+    }
+
+    /// The server will say no more under this ticket.
+    pub fn close(&mut self, now: Duration, ticket: Ticket) {
+        if self.entries.get(&ticket.slot).is_some_and(|entry| entry.subject == ticket.subject && entry.is_served) {
+            self.end_service(ticket.slot);
+            self.lose_source(now, ticket.slot, None);
+            self.changed.insert(ticket.slot);
         }
     }
 
@@ -236,12 +251,12 @@ impl Table {
                     self.widen(now, slot, id, Some(search), None);
                 }
             }
-            Item::Answer { label, is_last, is_held, signer, body } => {
+            Item::Answer { label, is_last, is_held, follows, signer, body } => {
                 if signer.as_ref().is_some_and(|signer| signer.len() > MOST_CREDENTIAL_BYTES) {
                     return Err(Offence::TooLarge);
                 }
                 let heard = &mut link.lanes[stream as usize].signer_heard;
-                let answer = Answer { is_held, signer: signer.unwrap_or_else(|| heard.clone()), body };
+                let answer = Answer { is_held, follows, signer: signer.unwrap_or_else(|| heard.clone()), body };
                 heard.clone_from(&answer.signer);
                 if let Some(slot) = link.outbound.get(&label).copied() {
                     self.hear_answer(cx, slot, id, answer, is_last)?;
@@ -296,7 +311,7 @@ impl Table {
             self.unwanted_bytes -= entry.ask.bytes() + ENTRY_BYTES;
             entry.came_from = Some(id);
         }
-        entry.inbound.insert(id, Inbound { label, is_owed: entry.reply.is_some() });
+        entry.inbound.insert(id, Inbound { label, owed: entry.reply.as_ref().map_or(0, |reply| reply.count) });
         link.inbound.insert(label, slot);
         link.lane(slot).add_received(entry.ask.bytes());
         Ok(())
@@ -344,7 +359,10 @@ impl Table {
         let (Some(entry), Some(link)) = (self.entries.get(&slot), self.links.get_mut(&id)) else { return Ok(()) };
         let (now, question) = (cx.clock.now, &entry.ask.question);
         let is_good = || cx.host.is_good(question, &answer);
-        if entry.is_news(Some(id), &answer) && link.check(now, &mut cx.costs.answers_checked, is_good) {
+        if entry.is_news(Some(id), &answer)
+            && link.check(now, &mut cx.costs.answers_checked, is_good)
+            && let Some(answer) = cx.host.amend(id, question, answer)
+        {
             if !answer.is_held && !entry.is_settled() {
                 cx.router.note_answer(now, id, question.needs, entry.came_at, entry.search.round > 0);
             }
@@ -381,6 +399,9 @@ impl Table {
         self.release(slot);
         self.ask_bytes += entry.ask.bytes() + ENTRY_BYTES;
         self.entries.insert(slot, entry);
+        if slot.kind == Kind::LostChain {
+            self.lost_chains.insert(slot);
+        }
         self.changed.insert(slot);
     }
 
@@ -397,6 +418,7 @@ impl Table {
         self.cancel_outbound(slot, None);
         self.end_service(slot);
         self.drop_answer(slot);
+        self.lost_chains.remove(&slot);
         let Some(entry) = self.entries.remove(&slot) else { return };
         for (id, inbound) in &entry.inbound {
             let Some(link) = self.links.get_mut(id) else { continue };
@@ -414,19 +436,25 @@ impl Table {
     }
 
     fn accept(&mut self, now: Duration, slot: Slot, from: Option<LinkId>, answer: Answer, is_last: bool) {
-        self.drop_answer(slot);
+        if answer.follows == 0 {
+            self.drop_answer(slot);
+        }
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         let is_settled = entry.is_settled() || !answer.is_held;
         let (digest, signer) = (answer.digest(), *blake3::hash(&answer.signer).as_bytes());
         let (answer, is_last) = (Arc::new(answer), is_last || (is_settled && !slot.kind.stands()));
         self.answer_bytes += answer.body.len() + answer.signer.len();
         for (id, inbound) in &mut entry.inbound {
-            inbound.is_owed = Some(*id) != from;
+            let earlier = if answer.follows == 0 { 0 } else { inbound.owed };
+            inbound.owed = if Some(*id) == from { 0 } else { earlier + 1 };
         }
         if entry.is_own {
             self.events.push(Event::Answer(slot.kind, answer.clone()));
         }
-        entry.reply = Some(Reply { from, at: now, digest, signer, answer: Some(answer), is_settled, is_last });
+        let (count, mut answers) =
+            (usize::from(answer.follows) + 1, entry.reply.take().map_or(Vec::new(), |it| it.answers));
+        answers.push(answer);
+        entry.reply = Some(Reply { from, at: now, digest, signer, count, answers, is_settled, is_last });
         self.changed.insert(slot);
         if is_settled {
             for id in self.cancel_outbound(slot, if is_last { None } else { from }) {
@@ -464,7 +492,8 @@ impl Table {
         if std::mem::take(&mut entry.is_own) {
             self.events.push(Event::Ended(slot.kind));
         }
-        let served = Vec::from_iter(entry.inbound.iter().filter(|(_, it)| !it.is_owed).map(|(id, it)| (*id, it.label)));
+        let served =
+            Vec::from_iter(entry.inbound.iter().filter(|(_, it)| it.owed == 0).map(|(id, it)| (*id, it.label)));
         for (id, label) in served {
             self.links.entry(id).and_modify(|link| link.lane(slot).close(label));
             self.drop_inbound(now, slot, id);
@@ -544,7 +573,7 @@ impl Table {
 
     fn drop_answer(&mut self, slot: Slot) {
         let reply = self.entries.get_mut(&slot).and_then(|entry| entry.reply.as_mut());
-        if let Some(answer) = reply.and_then(|reply| reply.answer.take()) {
+        for answer in reply.map_or(Vec::new(), |reply| std::mem::take(&mut reply.answers)) {
             self.answer_bytes -= answer.body.len() + answer.signer.len();
         }
     }
@@ -590,7 +619,7 @@ impl Table {
         for slot in std::mem::take(&mut self.changed) {
             let Some(entry) = self.entries.get_mut(&slot) else { continue };
             let needs = entry.ask.question.needs;
-            if entry.is_searching() && !entry.is_served && self.serves >= Some(needs) {
+            if entry.is_searching() && !entry.is_served && !entry.is_own && self.serves >= Some(needs) {
                 entry.is_served = true;
                 let (ticket, ask) = (Ticket { slot, subject: entry.subject }, entry.ask.clone());
                 self.requests.push(Request::Asked { ticket, ask, link: entry.came_from, links: entry.links });
@@ -601,7 +630,7 @@ impl Table {
                 entry.next_hops[0] = ways.claiming.iter().copied().find(|id| !entry.outbound.contains_key(id));
             }
             for (id, link) in &mut self.links {
-                if entry.reply.is_some() && entry.inbound.get(id).is_some_and(|inbound| inbound.is_owed) {
+                if entry.reply.is_some() && entry.inbound.get(id).is_some_and(|inbound| inbound.owed > 0) {
                     link.lane(slot).enqueue(Queue::Answers, slot);
                 }
                 if entry.is_due_directly(*id) {
@@ -639,7 +668,7 @@ impl Table {
             let slot = lane.first(queue)?;
             let entry = self.entries.get(&slot)?;
             let is_due = match queue {
-                Queue::Answers => entry.reply.is_some() && entry.inbound.get(&id).is_some_and(|it| it.is_owed),
+                Queue::Answers => entry.reply.is_some() && entry.inbound.get(&id).is_some_and(|it| it.owed > 0),
                 Queue::Asks(_) => entry.is_due_directly(id),
                 Queue::Copies(_) => entry.is_due_a_copy(id),
             };
@@ -692,15 +721,19 @@ impl Table {
         let (entry, lane) = (self.entries.get_mut(&slot)?, self.links.get_mut(&id)?.lane(slot));
         let (reply, inbound) = (entry.reply.as_ref()?, entry.inbound.get_mut(&id)?);
         // To ask for a dropped answer again could close a loop, so all who have asked must start afresh.
-        let Some(answer) = &reply.answer else {
+        let Some(answer) = reply.answers.len().checked_sub(inbound.owed).map(|index| &reply.answers[index]) else {
             self.remove(slot);
             return None;
         };
-        inbound.is_owed = false;
+        inbound.owed -= 1;
+        if inbound.owed > 0 {
+            lane.enqueue(Queue::Answers, slot);
+        }
         let signer = if lane.signer_sent == answer.signer { None } else { Some(answer.signer.clone()) };
         lane.signer_sent.clone_from(&answer.signer);
-        let (label, is_last) = (inbound.label, reply.is_last);
-        let item = Item::Answer { label, is_last, is_held: answer.is_held, signer, body: answer.body.clone() };
+        let (label, is_last) = (inbound.label, reply.is_last && inbound.owed == 0);
+        let Answer { is_held, follows, .. } = **answer;
+        let item = Item::Answer { label, is_last, is_held, follows, signer, body: answer.body.clone() };
         if is_last {
             self.drop_inbound(now, slot, id);
         }

@@ -13,6 +13,10 @@ use crate::{Ask, Distances, Heartbeat, MOST_CREDENTIAL_BYTES, Renewal};
 /// The most bytes of the streams that a link may have sent and not had credited.
 pub const CREDIT: usize = 8 << 10;
 
+/// The most bytes in a small body, and in a large one. That has room for 256 KB of evidence and a report.
+pub(crate) const SMALL_BYTES: usize = 16 << 10;
+pub(crate) const LARGE_BYTES: usize = 288 << 10;
+
 /// Names an ask on one link. The end that sends the ask chooses it, and never uses it again.
 pub type Label = u64;
 
@@ -66,6 +70,8 @@ pub enum Item {
         is_last: bool,
         /// See [`crate::Answer`].
         is_held: bool,
+        /// See [`crate::Answer`].
+        follows: u8,
         /// None stands for the last that this stream has carried.
         signer: Option<Vec<u8>>,
         /// See [`crate::Answer`].
@@ -113,11 +119,10 @@ impl Stream {
     /// In the order of [`Frame::chunks`].
     pub const ALL: [Self; 3] = [Self::Urgent, Self::Routine, Self::Bulk];
 
-    /// A page has room for 256 KB of evidence and a report.
     pub(crate) const fn most_body_bytes(self) -> usize {
         match self {
-            Self::Urgent | Self::Routine => 16 << 10,
-            Self::Bulk => 288 << 10,
+            Self::Urgent => SMALL_BYTES,
+            Self::Routine | Self::Bulk => LARGE_BYTES,
         }
     }
 

@@ -122,6 +122,7 @@ fn no_bytes_from_a_neighbour_stop_a_relay() {
             2 => Item::Cancel(label),
             3 => Item::Closed(label),
             4 => Item::Answer {
+                follows: 0,
                 label,
                 is_last: sim.rng.random(),
                 is_held: sim.rng.random(),
@@ -130,7 +131,7 @@ fn no_bytes_from_a_neighbour_stop_a_relay() {
             },
             5 => {
                 let frame = Frame {
-                    distances: Some(Distances(sim.rng.random())),
+                    distances: Some(Distances { links: sim.rng.random(), end: [0; 4] }),
                     credit: u32::from(label == 0),
                     ..Frame::default()
                 };
@@ -174,11 +175,22 @@ fn an_ask_that_is_not_renewed_is_forgotten_at_the_same_time_wherever_it_has_gone
 fn a_neighbour_that_announces_too_fast_or_names_too_large_a_signer_is_hung_up_on() {
     let (mut sim, _) = beside_a_relay();
     for links in (0..2).cycle().take(1000) {
-        sim.say(PUPPET, RELAY, Frame { distances: Some(Distances([links; 3])), ..Frame::default() });
+        sim.say(
+            PUPPET,
+            RELAY,
+            Frame { distances: Some(Distances { links: [links; 3], end: [0; 4] }), ..Frame::default() },
+        );
     }
     sim.wait(1);
     assert_eq!(sim.offences, 1);
-    let item = Item::Answer { label: 0, is_last: false, is_held: false, signer: Some(vec![0; 2000]), body: Vec::new() };
+    let item = Item::Answer {
+        label: 0,
+        is_last: false,
+        is_held: false,
+        follows: 0,
+        signer: Some(vec![0; 2000]),
+        body: Vec::new(),
+    };
     Puppet::beside(&mut sim, PUPPET, RELAY).say(&mut sim, Stream::Bulk, &item.to_bytes());
     sim.wait(1);
     assert_eq!(sim.offences, 2);

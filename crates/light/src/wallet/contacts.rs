@@ -2,7 +2,7 @@
 
 use kestrel_lattice::Address;
 
-use crate::{Route, Router};
+use crate::{Route, Ways};
 
 #[derive(Default)]
 pub(super) struct Contacts {
@@ -16,7 +16,7 @@ impl Contacts {
     }
 
     /// Returns those that have gone since the last call.
-    pub fn follow_neighbours(&mut self, router: &Router) -> Vec<Address> {
+    pub fn follow_neighbours(&mut self, router: &Ways) -> Vec<Address> {
         if router.neighbours().eq(&self.neighbours) {
             return Vec::new();
         }
@@ -26,7 +26,7 @@ impl Contacts {
     }
 
     /// Says whether the route has come to end at a gateway, or at another one, since the last call.
-    pub fn follow_gateway(&mut self, router: &Router) -> bool {
+    pub fn follow_gateway(&mut self, router: &Ways) -> bool {
         let before = self.gateway;
         self.gateway = router.route().and_then(Route::gateway);
         self.gateway.is_some() && self.gateway != before

@@ -39,7 +39,7 @@ pub fn answer(node: usize, tier: Tier, question: &Question, is_held: bool, versi
     let signer = signer(node, tier);
     let mut body = sign(&[&signer, &question.digest(), &[is_held.into(), version]], bytes - 1);
     body.push(version);
-    Answer { is_held, signer, body }
+    Answer { is_held, follows: 0, signer, body }
 }
 
 pub fn is_signed(question: &Digest, answer: &Answer) -> bool {

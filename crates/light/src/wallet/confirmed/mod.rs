@@ -27,7 +27,7 @@ use self::replay::Replay;
 use super::holdings::Charges;
 use super::opinion::Opinion;
 use super::{Entry, LightWallet, Record};
-use crate::{Destination, Item, Router, SignedConfirmation, Standing, Want};
+use crate::{Destination, Item, SignedConfirmation, Standing, Want, Ways};
 
 /// The verdicts that certified nodes have given to the payments that are `waiting` by the wallet's own evidence.
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Confirmations {
         self.proofs.traded_at = clock.now();
     }
 
-    pub fn follow_route(&mut self, router: &Router) {
+    pub fn follow_route(&mut self, router: &Ways) {
         self.proofs.links = router.route().map_or(1, |route| route.links().max(1) as u64);
     }
 
