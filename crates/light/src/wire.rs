@@ -8,7 +8,7 @@ use kestrel_mesh::{Answer, Asker, Kind, Mesh, Now, Tier};
 use kestrel_proof::{Evidence, PackedEvidence};
 use serde::{Deserialize, Serialize};
 
-use crate::query::UnattributedReport;
+use crate::query::{UnattributedReport, is_trusted};
 use crate::{Destination, Query, Question, Renewal, Report, Request, Way};
 
 /// Less evidence than this has too little to gain from packing.
@@ -119,7 +119,7 @@ pub fn held_by(network: &Network, answer: &Answer, query: &Hash, minute: u32) ->
     let (key, certificate) = signer_of(&answer.signer)?;
     let Held { destination, signature } = postcard::from_bytes(&answer.body).ok()?;
     let is_good = key.signed(Domain::Confirmation, &held_subject(network, query, destination), &signature)
-        && (key == *network.ledger() || certificate.is_some_and(|it| it.certifies(network, &key.address(), minute)));
+        && is_trusted(network, &key, &certificate, minute);
     if is_good { Some(destination) } else { None }
 }
 
