@@ -3,9 +3,9 @@
 import { request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, money, t, toCents } from "../common/text.js";
+import { count, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
-import { attempt, card, failure, field, table, tile } from "./parts.js";
+import { attempt, card, explain, failure, field, table, tile } from "./parts.js";
 import { placeList } from "./places.js";
 import { programmesCard } from "./programmes.js";
 

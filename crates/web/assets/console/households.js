@@ -3,10 +3,10 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, t, when } from "../common/text.js";
+import { count, t, when } from "../common/text.js";
 import { close } from "./closings.js";
 import { detailList, householdLink } from "./details.js";
-import { attempt, card, field, listed, table, tile } from "./parts.js";
+import { attempt, card, explain, field, listed, table, tile } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{household: Household, twin: ?Household, replacement: ?{account: string, heir: string}}} Doubtful */

@@ -2,9 +2,9 @@
 
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, t, when } from "../common/text.js";
+import { count, t, when } from "../common/text.js";
 import { progressBars } from "./grants.js";
-import { card } from "./parts.js";
+import { card, explain } from "./parts.js";
 import { callName } from "./proposals.js";
 
 /** @typedef {{status: number, code?: string, detail: string}} Problem */
@@ -20,7 +20,7 @@ export function jobsCard() {
 }
 
 /** @param {Problem} problem */
-const reason = (problem) => (problem.code === "not-ready" ? t("problem-catching-up") : explain({ ...problem, message: problem.detail }));
+const reason = (problem) => explain({ ...problem, message: problem.detail });
 
 /**
  * @param {Job} job

@@ -6,7 +6,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { explain, languageButtons, loadTexts, t } from "../common/text.js";
+import { languageButtons, loadTexts, t } from "../common/text.js";
 import { books } from "./books.js";
 import { cash } from "./cash.js";
 import { closings } from "./closings.js";
@@ -18,7 +18,7 @@ import { households } from "./households.js";
 import { kiosks } from "./kiosks.js";
 import { overruleOffer } from "./overrule.js";
 import { overview } from "./overview.js";
-import { state } from "./parts.js";
+import { explain, state } from "./parts.js";
 import { spend } from "./spend.js";
 import { signIn, signOutButton, staff } from "./staff.js";
 

@@ -3,7 +3,8 @@
 import { call } from "../common/api.js";
 import { h } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { explain, t } from "../common/text.js";
+import { t } from "../common/text.js";
+import { explain } from "./parts.js";
 
 /**
  * @param {{can_overrule: boolean, may_sign: boolean, waits_for: ?string}} status

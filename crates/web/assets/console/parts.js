@@ -3,7 +3,7 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
-import { explain, money, t } from "../common/text.js";
+import { explain as explainOnPhone, money, t } from "../common/text.js";
 
 /**
  * `node` is the last answer of `/v1/console`, and `session` of `/v1/session`. `left` is aborted when the screen changes.
@@ -44,10 +44,17 @@ export function issuedAsOf({ money: cents, checkpoint, checkpoint_hash: hash }) 
 
 export const field = (label, control, hint) => h("label.field", {}, h("b", {}, label), control, hint && h("span.soft", {}, hint));
 
+/**
+ * Why a call failed, in words for a node that is no phone.
+ * @param {any} error
+ * @returns {string}
+ */
+export const explain = (error) => (error.code === "not-ready" ? t("problem-catching-up") : explainOnPhone(error));
+
 /** Why a call was not made. One that waits for a second person has not failed. */
 export function failure(error) {
   if (error.code === "proposed") return note("care", "wait", explain(error));
-  const why = note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error));
+  const why = note("bad", "warning", explain(error));
   const stall = error.code === "no-bank" && error.message.match(/kes1\w+/)?.[0];
   return stall ? h("div.stack", {}, why, h("a", { href: `#/household/${stall}` }, person(stall))) : why;
 }

@@ -3,8 +3,8 @@
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { qrCode, scanner } from "../common/qr.js";
-import { explain, t } from "../common/text.js";
-import { download, field, state } from "./parts.js";
+import { t } from "../common/text.js";
+import { download, explain, field, state } from "./parts.js";
 
 const LONGEST_TEXT = 16_384;
 
