@@ -15,8 +15,9 @@ Two things follow the documents, and may still surprise. A decision to pay a los
 And once a screen has shown "Risky", every later one says "No longer risky", however many have said so before.
 
 ## What was fixed
-- **Heirs.** `repeat` now looks at every account that closings join to a row's. A key that got a recalled balance counts as the recalled account's heir. The list of programmes still shows that grant as taken back.
+- **Heirs.** `repeat` now looks at every account that closings join to a row's. A key that got a recalled balance counts as the recalled account's heir. Reports now call that grant `given-back`, and count it as paid.
 - **Kiosks that have enrolled nobody.** `kestrel certify` works offline, so only the kiosk's own `open` shows it. Each check now reads the `open` of every account with three blocks or more, in slices. That cost was not measured on a large network. An index in the lattice would avoid it.
+- **Lost phones** are now [on the chain](lost-phones-on-the-chain.md), and paying a replacement frees no phone with its ID number.
 - **The resumed round** was a wrong case. A round signs every account's first row before any second one, so the household's only row was paid before the kill. With 4,000 rows for her, the unchanged program passed. But a round that was not interrupted did miss the payment (`running_round_misses_a_kiosks_payment`), so each batch now reads the kiosks' new sends.
 
 ## What held

@@ -26,6 +26,6 @@ The closing cannot be prevented, but the loss can be repaid. Her blocks reach th
 | A send that is named by the closed account. | Chosen. It is the balance less her rejected payments, which compensation pays. |
 
 **What remains.** A payment of hers that arrives after the return is still compensated, up to her cap, and counts as paid from the inheritance. After a lost disk, an unused phone that was closed as stolen is listed too, if its thief has signed.
-If the agency forks, and the two branches give one balance to different keys, both are paid.
+A return that loses in a fork of the agency's chain is signed again only if the winning branch has not given that balance to another key. At first both were paid.
 
 **Tests.** `regressions/recalled_in_use.py`.

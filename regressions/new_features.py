@@ -10,7 +10,7 @@ from approved_orders import ROUND, ROWS, ended, long_round, send_approval
 from books_disks import known_at_agency, paid_by
 from recalled_in_use import listed, recall_out_of_reach
 from rigs.cases import CASES, case, main
-from rigs.console import carry_list, done, register
+from rigs.console import carry_list, done, faults, register
 from rigs.old_release import stopped_mesh
 from rigs.programme import Programme
 from rigs.sales import till
@@ -27,7 +27,7 @@ def spent_on(office: Programme, programme: str, *names: str) -> int:
     """Pays the rows that are not held back, and returns what that has cost."""
     known_at_agency(office)
     before = paid_by(office, programme)
-    office.grants(file_for(office, *names), programme, "--pay", "--skip-faults", is_new_round=False).check_returncode()
+    office.grants(file_for(office, *names), programme, "--pay", "--skip-faults").check_returncode()
     return paid_by(office, programme) - before
 
 
@@ -129,6 +129,28 @@ def running_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[
         ended(office, proposal)
         paid = paid_by(office, "June") - ROWS
         return 0 < paid <= hers if trigger else paid == hers, f"she is paid {paid} rows, and may have {hers}"
+
+
+@case
+def kiosks_payment_that_arrives_after_its_round_goes_unseen(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """June is paid while a kiosk is cut off. With the trigger that has paid the household by hand, so it is paid twice,
+    and July's row must wait for a person."""
+    with Programme(binary) as office:
+        office.enrol("household")
+        known_at_agency(office, "household")
+        leave_float(office, "kiosk")
+        office.stop("kiosk")
+        office.start("kiosk")
+        office.start("household", near="kiosk")
+        if trigger:
+            send = office.pay("kiosk", "household", 5000)
+        assert spent_on(office, "June", "household") == 5000
+        office.stop("kiosk")
+        office.start("kiosk", uplink=True)
+        if trigger:
+            need(lambda: office.get("agency", f"payments/{send}").get("final"), "kiosk's payment at the agency")
+        held = faults(office, file_for(office, "household"), "July")
+        return held == ({2: "paid-by-kiosk"} if trigger else {}), f"July's holds: {held}"
 
 
 @case

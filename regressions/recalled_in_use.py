@@ -77,5 +77,26 @@ def recalled_balance_is_given_back_once(binary: Path, trigger: bool) -> tuple[bo
         return seen == (False, "owed-changed", [(2000, 3000, 0)], 3000, 2000), f"afterwards: {seen}"
 
 
+@case
+def grant_that_was_given_back_counts_as_taken_back(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A recall has taken a grant that was in use. With the trigger its balance has been given back."""
+    with Programme(binary) as office:
+        recall_out_of_reach(office, True, 0, "--light")
+        need(lambda: listed(office) == [(0, 0, 5000)], "her row")
+        late = office.address("late")
+        if trigger:
+            done(office, "POST returns", {"account": late, "heir": office.address("new"), "cents": 5000})
+        [row] = done(office, "GET export/statement.csv").rows()
+        [programme] = done(office, "GET programmes").json()["programmes"]
+        states = {
+            row["state"],
+            done(office, "GET rounds/1/report.csv").rows()[0]["state"],
+            done(office, f"GET households/{late}").json()["grants"][0]["state"],
+        }
+        seen = (states, row["amount"], row["taken_back"], programme["cents"], programme["taken_back"])
+        right = ({"given-back"}, "50.00", "0.00", 5000, 0) if trigger else ({"taken-back"}, "0.00", "50.00", 0, 5000)
+        return seen == right, f"its states, and what the statement and the programme have paid and taken back: {seen}"
+
+
 if __name__ == "__main__":
     main()

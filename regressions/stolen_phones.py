@@ -4,12 +4,14 @@
 import shutil
 from pathlib import Path
 
+from after_recovery import restart_agency
 from agency_cases import close, name_staff, paid_by
 from agency_disks import order_closing, owe_compensation
 from books_disks import known_at_agency
+from exclusions import decide
 from rigs.cases import CASES, case, main
 from rigs.console import call, carry_list, done, faults, funded_phones, register
-from rigs.programme import Programme
+from rigs.programme import NET, Programme
 from rigs.waiting import need, poll
 
 CASES.clear()  # those of the files above
@@ -97,6 +99,69 @@ def round_pays_a_phone_whose_closing_waits_for_approval(binary: Path, trigger: b
         done(office, line, **approver, proposal=june)
         seen = ([fault["code"] for fault in plan["faults"]], paid_by(office, "June"))
         return seen == ((["reported-lost"], 4000) if trigger else ([], 9000)), f"the holds, and what is paid: {seen}"
+
+
+def lose_agency(office: Programme) -> None:
+    """Once all that it has signed is final, the agency starts on an empty folder."""
+    need(lambda: office.get("agency", "status").get("provisional") == 0, "final blocks")
+    restart_agency(office, loses_disk=True)
+
+
+def report_lost_phone(office: Programme) -> str:
+    """Returns a file that would pay it."""
+    old = register(office, "old", id_number="11111")
+    register(office, "new", id_number="11111", lost_phone=True)
+    known_at_agency(office, "old", "new")
+    carry_list(office)
+    file = f"address,cents\n{old},5000\n"
+    assert faults(office, file, "June") == {2: "reported-lost"}
+    return file
+
+
+@case
+def emptied_agency_pays_a_lost_phone_by_hand(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A phone is reported lost, and the agency then loses its folder. With no trigger the report was found false
+    before that. The records on its chain must leave the money and the audit as they were."""
+    with Programme(binary) as office:
+        file = report_lost_phone(office)
+        if not trigger:
+            decide(office, "new", False)
+        lose_agency(office)
+        held, money = faults(office, file, "June"), done(office, "GET console").json()["money"]
+        paid = office.run("pay", office.address("old"), 100, "--data", "agency").returncode == 0
+        office.ok("export", "whole", *NET, "--data", "ledger")
+        office.ok("audit", "whole", *NET)
+        seen = (held, paid, money["issued"], money["reserve"], money["owed"])
+        right = ({2: "reported-lost"} if trigger else {}, not trigger, 10**9, 10**9, 0)
+        return seen == right, f"the holds, whether it is paid, and the money that is issued, kept and owed: {seen}"
+
+
+@case
+def emptied_agency_cannot_end_a_false_report(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """An officer excludes a record that has reported a lost phone. With the trigger the books were lost before."""
+    with Programme(binary) as office:
+        file = report_lost_phone(office)
+        if trigger:
+            lose_agency(office)
+            carry_list(office)
+        decide(office, "new", False)
+        held = faults(office, file, "June")
+        return not held, f"the holds: {held}"
+
+
+@case
+def emptied_agency_pays_a_phone_whose_closing_waited_for_approval(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency loses its folder after a closing was proposed. With no trigger that had been declined."""
+    with Programme(binary) as office:
+        old, new = office.enrol("old"), office.enrol("new")
+        known_at_agency(office, "old", "new")
+        approver, _, officer = name_staff(office)
+        closing = call(office, "POST closings", {"account": old, "heir": new}, **officer).json()["number"]
+        if not trigger:
+            done(office, f"DELETE proposals/{closing}", **approver)
+        lose_agency(office)
+        held = faults(office, f"address,cents\n{old},5000\n", "June")
+        return held == ({2: "reported-lost"} if trigger else {}), f"the holds: {held}"
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::books::{Books, Error, RoundRow};
 use crate::grants::{Fault, Kind};
+use crate::returns::LastReturns;
 use crate::spreadsheet::{self, Spreadsheet};
 
 const TAKEN_BACK: &str = "taken-back";
@@ -21,18 +22,25 @@ pub struct PaidGrant {
     /// The agency's clock, in seconds since 1970.
     pub time: u64,
     /// `sent` until it is final, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
-    /// ledger has passed it to a closed account's heir, `taken-back` if that heir is the agency, and `unfunded` or `rejected` if it has failed.
+    /// ledger has passed it to a closed account's heir, `taken-back` if that heir is the agency, `given-back` once
+    /// the agency has [returned](crate::returns) that account's balance, and `unfunded` or `rejected` if it has failed.
     pub state: &'static str,
 }
 
 impl PaidGrant {
     /// How this payment stands.
-    pub fn of(lattice: &Lattice<impl BlockStore>, payment: &AgencyPayment) -> Self {
+    pub fn of(record: &AgencyRecord<impl BlockStore>, payment: &AgencyPayment) -> Self {
+        Self::with_returns(record.lattice, &LastReturns::of(record, [payment.to]), payment)
+    }
+
+    /// The same for a caller that has no record.
+    pub fn with_returns(lattice: &Lattice<impl BlockStore>, returns: &LastReturns, payment: &AgencyPayment) -> Self {
         let status = lattice.status(payment.at);
         let is_agency = |account| lattice.address(account) == lattice.network().agency_address();
         let is_closed_to_agency = lattice.heir(payment.to).is_some_and(is_agency);
         let state = match (Fault::of_verdict(status.verdict), lattice.claim(payment.at)) {
             (Some(fault), _) => fault.code(),
+            (None, Some(_)) if returns.covers(payment) => "given-back",
             (None, Some(claim)) if lattice.is_past_close(claim) && is_closed_to_agency => TAKEN_BACK,
             (None, Some(claim)) if lattice.is_past_close(claim) => "forwarded",
             (None, Some(_)) => "collected",
@@ -50,10 +58,10 @@ impl PaidGrant {
 
     /// All that programmes have paid one account, the latest first. An earlier version's payments have no series.
     pub fn all_to(record: &AgencyRecord<impl BlockStore>, payee: &Address) -> Vec<(Option<Series>, Self)> {
-        let mut grants = Vec::from_iter(record.unnamed_payments(payee).map(|it| (None, Self::of(record.lattice, &it))));
+        let mut grants = Vec::from_iter(record.unnamed_payments(payee).map(|it| (None, Self::of(record, &it))));
         for series in record.totals().into_keys().filter(|series| Kind::Programme.includes(series)) {
             let payments = record.payments(&series, payee);
-            grants.extend(payments.values().map(|payment| (Some(series), Self::of(record.lattice, payment))));
+            grants.extend(payments.values().map(|payment| (Some(series), Self::of(record, payment))));
         }
         grants.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
         grants
@@ -78,7 +86,7 @@ impl TakenBack {
         for account in lattice.closed_to(agency).map(|account| lattice.address(account)) {
             for series in &programmes {
                 let payments = record.payments(series, &account).into_values();
-                for grant in payments.map(|it| PaidGrant::of(lattice, &it)).filter(|it| it.state == TAKEN_BACK) {
+                for grant in payments.map(|it| PaidGrant::of(record, &it)).filter(|it| it.state == TAKEN_BACK) {
                     let total = taken_back.entry(*series).or_default();
                     total.payments += 1;
                     total.cents = total.cents.saturating_add(grant.amount.cents());

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use kestrel_lattice::debts::{is_forfeit_payout, is_return};
 use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
+use kestrel_wallet::name_key::ENCRYPTED_LOST_PHONE;
 use kestrel_wallet::name_key::{ENCRYPTED_PROGRAMME, NameKey};
 use kestrel_wallet::names::{PaymentName, Series};
 use serde::{Deserialize, Serialize};
@@ -150,6 +151,7 @@ impl PaymentTable {
             (Some(Purpose::Upholds(_)), _) => "ruling",
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
+            (_, Some(series)) if series.0[0] == ENCRYPTED_LOST_PHONE => "lost-phone",
             (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",
             (Some(Purpose::Name(_)), _) => "reimbursement",
             _ if payee == self.network.agency_address() => "to-agency",

@@ -7,14 +7,11 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::debts::Debts;
-use kestrel_lattice::{Address, Amount, BlockStore, Hash};
+use kestrel_lattice::{Acct, Address, Amount, BlockStore, Hash};
 use kestrel_wallet::Order;
-use kestrel_wallet::names::{AgencyRecord, NamedOrder, PaymentName, Series};
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, RETURN, Series};
 
 use crate::sum;
-
-/// The first byte of a return's name. No programme, mint or retirement has it.
-const KIND: u8 = 7;
 
 /// An account that was closed to the agency as an unused one, and has signed blocks. All figures are in cents.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,7 +31,7 @@ pub struct UsedAccount {
 impl UsedAccount {
     /// All of them. The chain does not say whether a closing was a recall.
     pub fn all(record: &AgencyRecord<impl BlockStore>) -> BTreeMap<Address, Self> {
-        let (lattice, totals) = (record.lattice, record.totals());
+        let lattice = record.lattice;
         let (debts, agency) = (Debts::new(lattice).unbounded(), lattice.account(&lattice.network().agency_address()));
         let mut all = BTreeMap::new();
         for closed in lattice.accounts_with_others() {
@@ -43,7 +40,7 @@ impl UsedAccount {
                 continue;
             }
             let account = lattice.address(closed);
-            let total = totals.get(&series(&account)).copied().unwrap_or_default();
+            let total = record.total(&series(&account)).unwrap_or_default();
             let spent = sum([debts.lost(closed), debts.paid_by_agency(closed)].concat().iter().map(|debt| debt.cents));
             let (taken, returns) = (lattice.forwarded(closed), total.payments as u32);
             all.insert(account, Self { account, taken, spent, returned: total.cents, returns });
@@ -73,6 +70,29 @@ impl UsedAccount {
     }
 }
 
+/// By recalled account, the sequence number of the agency's last return of its balance.
+#[derive(Debug, Clone, Default)]
+pub struct LastReturns(BTreeMap<Acct, u32>);
+
+impl LastReturns {
+    /// Those of all accounts.
+    pub fn all(record: &AgencyRecord<impl BlockStore>) -> Self {
+        let agency = record.lattice.account(&record.lattice.network().agency_address());
+        Self::of(record, agency.into_iter().flat_map(|agency| record.lattice.closed_to(agency)))
+    }
+
+    /// Those of some accounts.
+    pub fn of(record: &AgencyRecord<impl BlockStore>, accounts: impl IntoIterator<Item = Acct>) -> Self {
+        let last_return = |account| Some((account, record.total(&series(&record.lattice.address(account)))?.last_seq));
+        Self(accounts.into_iter().filter_map(last_return).collect())
+    }
+
+    /// Whether the balance of this grant's payee has been given back since.
+    pub fn covers(&self, grant: &AgencyPayment) -> bool {
+        self.0.get(&grant.to).is_some_and(|seq| *seq > grant.seq)
+    }
+}
+
 /// Each recalled account whose balance has been given back, with the key that got it. That key has had the account's grants.
 pub fn heirs(record: &AgencyRecord<impl BlockStore>) -> Vec<(Address, Address)> {
     let (lattice, mut heirs) = (record.lattice, Vec::new());
@@ -84,5 +104,5 @@ pub fn heirs(record: &AgencyRecord<impl BlockStore>) -> Vec<(Address, Address)> 
 }
 
 fn series(account: &Address) -> Series {
-    Series(std::array::from_fn(|at| if at == 0 { KIND } else { account.0[at - 1] }))
+    Series(std::array::from_fn(|at| if at == 0 { RETURN } else { account.0[at - 1] }))
 }

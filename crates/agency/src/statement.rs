@@ -10,6 +10,7 @@ use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 use crate::PaidGrant;
 use crate::books::{Books, Error};
 use crate::grants::Kind;
+use crate::returns::LastReturns;
 use crate::spreadsheet::{self, Spreadsheet};
 
 /// Reads the agency's anchored chain, a slice at a time.
@@ -21,6 +22,7 @@ pub struct Statement {
     /// Whether a named payment has been read. Earlier versions paid their grants without names.
     has_names: bool,
     key: NameKey,
+    returns: LastReturns,
 }
 
 /// One grant in it.
@@ -36,7 +38,8 @@ impl Statement {
     pub fn start(record: &AgencyRecord<impl BlockStore>, period: Range<u64>) -> Self {
         let (lattice, key) = (record.lattice, record.owner.name_key());
         let agency = lattice.account(&lattice.network().agency_address());
-        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)), has_names: false, key }
+        let blocks = 0..agency.map_or(0, |agency| lattice.anchored(agency));
+        Self { period, blocks, has_names: false, key, returns: LastReturns::all(record) }
     }
 
     /// The grants among the next `most` blocks. None after the last.
@@ -52,7 +55,8 @@ impl Statement {
                 None => !self.has_names && Purpose::is_ordinary(lattice.purpose(at)),
             };
             if is_grant && payment.minute.is_some_and(|minute| self.period.contains(&(u64::from(minute) * 60))) {
-                let (payee, grant) = (lattice.address(payment.to), PaidGrant::of(lattice, &payment));
+                let (payee, grant) =
+                    (lattice.address(payment.to), PaidGrant::with_returns(lattice, &self.returns, &payment));
                 rows.push(StatementRow { series, payee, grant });
             }
         }

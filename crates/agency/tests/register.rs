@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_agency::books::{Books, Details, FILE, GrantScale, KioskList, Registration, Status};
 use kestrel_lattice::Address;
+use kestrel_wallet::lost_phones::Report;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -437,6 +438,55 @@ fn a_household_that_is_closed_to_a_neighbours_stall_stays_in_the_register() {
     assert_eq!((status(&books, 2), members()), (Status::Replaced, 3));
 }
 
+fn replacement(details: &str) -> Details {
+    Details { lost_phone: true, ..household(details) }
+}
+
+fn lost_phones(books: &Books) -> Vec<Address> {
+    let reports = books.lost_phones(&[]).unwrap().open;
+    BTreeSet::from_iter(reports.iter().map(|report| report.account)).into_iter().collect()
+}
+
+#[test]
+fn paying_a_replacement_frees_no_phone_with_its_id_number() {
+    for (new, is_same_person) in [("Amal|1234||", true), ("Bilal||7654321|", false)] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        books.import(&list(99, [(1, household("Amal|1234|7654321|")), (2, replacement(new))]), false).unwrap();
+        assert_eq!(lost_phones(&books), [address(1)]);
+        books.decide(&address(2), true, 1).unwrap();
+        assert_eq!(lost_phones(&books).len(), usize::from(is_same_person), "{new}");
+        books.decide(&address(2), false, 2).unwrap();
+        assert_eq!(lost_phones(&books), []);
+    }
+}
+
+#[test]
+fn a_replacement_that_is_replaced_in_its_turn_is_lost_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    let records = [household("Amal|1234||"), replacement("Amal|1234||"), replacement("Amal|1234||")];
+    books.import(&list(99, (1..).zip(records)), false).unwrap();
+    assert_eq!(lost_phones(&books), [1, 2].map(address));
+}
+
+#[test]
+fn new_books_end_no_report_until_they_have_both_records_and_a_decision() {
+    let lists = [list(98, [(1, household("Amal|1234||"))]), list(99, [(2, replacement("Amal|1234||"))])];
+    let recorded = [Report::new(address(1), &address(2).to_string())];
+    for order in [[0, 1], [1, 0]] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        for at in order {
+            books.import(&lists[at], false).unwrap();
+            assert_eq!(books.lost_phones(&recorded).unwrap().ended, [].into());
+        }
+        assert_eq!(books.lost_phones(&recorded).unwrap().open, recorded.into());
+        books.decide(&address(2), false, 1).unwrap();
+        assert_eq!(books.lost_phones(&recorded).unwrap().ended, recorded.into());
+    }
+}
+
 /// Makes the books in a folder those of version 9, and opens them again.
 fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     drop(books);
@@ -512,7 +562,10 @@ fn a_second_household_on_one_key_is_found_asked_about_and_paid_once() {
     assert_eq!((status(&books, 1), rows(&books, "")), (Status::Ok, vec![(1, "3.00".into())]));
 
     let bilal = found.address.parse().unwrap();
+    let reported = |books: &Books| books.details(&address(1)).unwrap().map(|it| (it.name, it.place, it.members));
+    assert_eq!(reported(&books), Some(("Amal".into(), "Town".into(), 3)));
     books.decide(&bilal, true, 1).unwrap();
+    assert_eq!(reported(&books), Some(("Amal + Bilal".into(), "Town + Valley".into(), 10)));
     assert_eq!((books.tally().unwrap().people, rows(&books, "")), (10, vec![(1, "10.00".into())]));
     assert_eq!(rows(&books, "valley"), [(1, "7.00".into())]);
     assert!(books.twins().unwrap().is_empty() && books.held_back().unwrap().is_empty());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_agency::catalogue::{Catalogue, LookAlike};
-use kestrel_agency::grants::{Fault, GrantFile, Kind, Median, Name, Outcome, Repeated, Round};
+use kestrel_agency::grants::{Fault, GrantFile, Kind, KioskPayments, Median, Name, Outcome, Repeated, Round};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
 use kestrel_wallet::name_key::NameKey;
@@ -24,6 +24,9 @@ struct Agency {
     looks_for_mistakes: bool,
     /// All the reasons of the last row that was held back.
     reasons: Vec<Fault>,
+    kiosk_payments: KioskPayments,
+    /// The terms of the last check.
+    round: Option<Round>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -44,6 +47,8 @@ impl Agency {
             twins: BTreeMap::new(),
             looks_for_mistakes: false,
             reasons: Vec::new(),
+            kiosk_payments: KioskPayments::default(),
+            round: None,
             town,
         }
     }
@@ -78,7 +83,7 @@ impl Agency {
             unnamed_from: Some(self.first_seq),
             closings: self.closings(),
             stopped: Default::default(),
-            kiosk_payments: Default::default(),
+            kiosk_payments: self.kiosk_payments.clone(),
             median: None,
             repeated: Repeated::default(),
             minute: 0,
@@ -107,6 +112,7 @@ impl Agency {
                 }
             }
         }
+        self.round = Some(round);
         (run, orders)
     }
 
@@ -577,4 +583,18 @@ fn a_tenfold_amount_is_held_back_until_it_is_confirmed() {
     assert_eq!(agency.pay(file, ""), run(&[2, 3], &[], &[(4, held)]));
     assert_eq!(agency.pay(file, ""), run(&[], &[2, 3], &[(4, held)]));
     assert_eq!(agency.pay(file, "4"), run(&[4], &[2, 3], &[]));
+}
+
+#[test]
+fn a_running_round_leaves_out_a_household_that_a_kiosk_has_paid_since_its_check() {
+    let (mut agency, file, kiosk) = (Agency::new(), "{1},50, {2},50,", 3);
+    agency.town.pay(0, kiosk, 100);
+    agency.kiosk_payments.read(&agency.town.lattice, &agency.town.heads[kiosk].account, &Default::default());
+    let mut orders = agency.check("May", file, "").1;
+    let round = agency.round.take().unwrap();
+    round.drop_paid_by_kiosks(&agency.town.lattice, &mut orders);
+    assert_eq!(orders.len(), 2);
+    agency.town.send(kiosk, 1, 50);
+    round.drop_paid_by_kiosks(&agency.town.lattice, &mut orders);
+    assert_eq!(Vec::from_iter(orders.iter().map(|it| it.order.to)), [agency.town.heads[2].account]);
 }

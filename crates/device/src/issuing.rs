@@ -16,6 +16,7 @@ use kestrel_wallet::{LogEntry, Order, Refusal};
 
 use crate::Device;
 use crate::any_role::AnyRole;
+use crate::lost_phones::Reports;
 
 /// The most lost payments that are signed again in one flush, so that links get their turns too.
 const REPEATS_A_FLUSH: usize = 1000;
@@ -24,9 +25,9 @@ const REPEATS_A_FLUSH: usize = 1000;
 #[derive(Default)]
 pub(crate) struct Treasury {
     cash: Arc<CashBook>,
-    /// These two are from the office's books, and last until the device stops.
+    /// From the office's books. It lasts until the device stops.
     bank_files: BankFiles,
-    lost_phones: BTreeSet<Address>,
+    pub reports: Reports,
 }
 
 /// What a run of payments has done.
@@ -102,6 +103,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// The phones that the agency pays nothing now. It is refused while the ledger may know of more.
+    /// The chain's reports are as of the last [`Device::agency_record`], which every send calls first.
     pub fn stopped_phones(&self) -> Result<StoppedPhones, Refusal> {
         if self.awaits_closing_orders() {
             return Err(Refusal::NotReady);
@@ -110,7 +112,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn known_stopped_phones(&self) -> StoppedPhones {
-        let reported = self.treasury.lost_phones.iter().map(|account| (*account, Stop::ReportedLost));
+        let reported = self.reported_lost().into_iter().map(|account| (account, Stop::ReportedLost));
         let mut phones = BTreeMap::from_iter(reported);
         phones.extend(self.phones_to_close(self.lattice()));
         StoppedPhones(phones)
@@ -146,12 +148,6 @@ impl<D: Disk> Device<D> {
     /// Tells it what the office's books know of the files for the bank.
     pub fn set_bank_files(&mut self, files: BankFiles) {
         self.treasury.bank_files = files;
-    }
-
-    /// Tells it which phones the office's books have as lost, though no closing is ordered yet.
-    pub fn set_lost_phones(&mut self, accounts: BTreeSet<Address>) {
-        self.sleep.has_news |= accounts != self.treasury.lost_phones;
-        self.treasury.lost_phones = accounts;
     }
 }
 

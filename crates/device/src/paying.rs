@@ -440,6 +440,7 @@ impl<D: Disk> Device<D> {
         self.seek_orders();
         self.poll_waits();
         self.repeat_lost_payments();
+        self.record_lost_phones();
         self.poll_requests();
         self.poll_saved();
         self.seek_witnesses();

@@ -1,12 +1,13 @@
 //! No send of the agency's goes to a phone that a thief may have, or spends what a stall is owed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_device::{ClosingMessage, HeldOrder, Message};
 use kestrel_lattice::{Address, Body, ClosingInstruction, ClosingOrder, ClosingTerms, Hash, LocalBody, Purpose};
 use kestrel_wallet::Refusal;
-use kestrel_wallet::names::{NamedOrder, PaymentName, Series};
+use kestrel_wallet::lost_phones::{LostPhones, Report};
+use kestrel_wallet::names::{NamedOrder, PaymentName, RETURN, Series};
 use kestrel_wallet::succession::Stop;
 
 use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
@@ -91,11 +92,22 @@ fn stop_of(mesh: &Mesh, account: usize) -> Option<Stop> {
     mesh[AGENCY].stopped_phones().unwrap().of(mesh[AGENCY].lattice(), &mesh.address(account))
 }
 
+/// The books say that a report holds, or that it has ended, and nothing of any other.
+fn tell(mesh: &mut Mesh, report: Report, is_open: bool) {
+    let mut in_books = LostPhones::default();
+    if is_open { &mut in_books.open } else { &mut in_books.ended }.insert(report);
+    mesh[AGENCY].set_lost_phones(in_books);
+}
+
 /// The agency signs these grants of 50 cents while only a relay hears, and is restored. It then grants 50 to the stall.
 fn lose_grants(mesh: &mut Mesh, payees: &[usize]) -> kestrel_store::MemoryDisk {
+    lose_branch(mesh, |mesh| payees.iter().for_each(|payee| assert_eq!(grant(mesh, *payee, 50), Ok(1))))
+}
+
+fn lose_branch(mesh: &mut Mesh, sign: impl FnOnce(&mut Mesh)) -> kestrel_store::MemoryDisk {
     let before = mesh.backup(AGENCY);
     mesh.cut_off(AGENCY);
-    payees.iter().for_each(|payee| assert_eq!(grant(mesh, *payee, 50), Ok(1)));
+    sign(mesh);
     mesh.wait(1);
     let lost_branch = mesh.backup(AGENCY);
     mesh.start_from(AGENCY, before);
@@ -135,6 +147,43 @@ fn a_lost_grant_to_a_stolen_phone_waits_and_holds_up_no_other() {
 }
 
 #[test]
+fn a_lost_return_is_signed_again_unless_its_balance_has_gone_to_another_key() {
+    for has_gone_elsewhere in [false, true] {
+        let mut mesh = office(150);
+        let give_back = |mesh: &mut Mesh, payee| {
+            let name = PaymentName { series: Series([RETURN; _]), ordinal: 0, approved: 1 };
+            let order = NamedOrder::new(name, mesh.order(payee, 50));
+            assert_eq!(mesh[AGENCY].pay_named(&[order]).unwrap().signed, 1);
+        };
+        let lost_branch = lose_branch(&mut mesh, |mesh| give_back(mesh, PHONE));
+        if has_gone_elsewhere {
+            give_back(&mut mesh, NEIGHBOUR);
+            mesh.wait(5);
+        }
+        bring_back(&mut mesh, lost_branch);
+        let right = if has_gone_elsewhere { [0, 50] } else { [50, 0] };
+        assert_eq!([PHONE, NEIGHBOUR].map(|payee| sent(&mesh, LEDGER, payee)), right);
+    }
+}
+
+#[test]
+fn a_report_of_a_lost_phone_outlasts_a_fork_and_an_empty_disk_and_costs_nothing() {
+    let mut mesh = office(150);
+    let (minted, report) = (mesh[LEDGER].lattice().minted(), Report::new(mesh.address(PHONE), "replacement"));
+    let lost_branch = lose_branch(&mut mesh, |mesh| tell(mesh, report, true));
+    bring_back(&mut mesh, lost_branch);
+    for is_open in [true, false] {
+        mesh.lose_disk(AGENCY);
+        mesh.join(KIOSK, AGENCY);
+        await_agency(&mut mesh);
+        assert_eq!((mesh[LEDGER].lattice().minted(), mesh[AGENCY].spendable()), (minted, 100));
+        assert_eq!(grant(&mut mesh, PHONE, 1), Ok(usize::from(!is_open)));
+        tell(&mut mesh, report, false);
+        mesh.wait(8);
+    }
+}
+
+#[test]
 fn an_order_whose_heir_is_closed_is_named_as_lapsed_until_it_is_given_again() {
     let mut mesh = Mesh::new("LGAFl");
     let [phone, neighbour, stall] = [PHONE, NEIGHBOUR, STALL].map(|account| mesh.address(account));
@@ -146,7 +195,7 @@ fn an_order_whose_heir_is_closed_is_named_as_lapsed_until_it_is_given_again() {
     mesh[AGENCY].order_closing(phone, stall, ClosingTerms::default()).unwrap();
     assert_eq!(stop_of(&mesh, PHONE), Some(Stop::ClosingWaits));
 
-    mesh[AGENCY].set_lost_phones([stall].into());
+    tell(&mut mesh, Report::new(stall, "replacement"), true);
     assert_eq!(stop_of(&mesh, NEIGHBOUR), Some(Stop::ReportedLost), "its money would go on to that phone");
 }
 
@@ -189,7 +238,7 @@ fn no_kind_of_send_pays_a_stopped_phone_or_spends_a_stalls_cash_and_all_others_a
     for seed in 0..6 {
         let (mut mesh, mut dice) = (office(300), Dice::new(seed));
         let (mut spendable, mut owed, mut paid) = (300, 0, [0; NEIGHBOUR + 1]);
-        let (mut ordered, mut reported, old_disk) = (BTreeSet::new(), BTreeSet::new(), mesh.backup(AGENCY));
+        let (mut ordered, mut reported, old_disk) = (BTreeSet::new(), BTreeMap::new(), mesh.backup(AGENCY));
         for step in 0..30 {
             let (payee, cents) = (dice.roll(STALL..NEIGHBOUR + 1), dice.roll(1..150) as u64);
             match dice.roll(0..12) {
@@ -206,7 +255,14 @@ fn no_kind_of_send_pays_a_stopped_phone_or_spends_a_stalls_cash_and_all_others_a
                     ordered.insert(payee);
                 }
                 3 if !ordered.contains(&payee) => order_closing(&mut mesh, payee, RESERVE, Some(paid[payee])),
-                4 => reported = BTreeSet::from_iter(Some(payee).filter(|payee| !reported.contains(payee))),
+                // Recording a report takes a cent for a moment.
+                4 if spendable + owed > 0 => match reported.remove(&payee) {
+                    Some(report) => tell(&mut mesh, report, false),
+                    None => {
+                        reported.insert(payee, Report::new(mesh.address(payee), &step.to_string()));
+                        tell(&mut mesh, reported[&payee], true);
+                    }
+                },
                 5 => {
                     let disk = [Default::default(), old_disk.copy(), mesh.backup(AGENCY)];
                     mesh.start_from(AGENCY, disk[dice.roll(0..3)].copy());
@@ -214,10 +270,8 @@ fn no_kind_of_send_pays_a_stopped_phone_or_spends_a_stalls_cash_and_all_others_a
                     await_agency(&mut mesh);
                 }
                 _ => {
-                    let lost_phones = reported.iter().map(|payee| mesh.address(*payee)).collect();
-                    mesh[AGENCY].set_lost_phones(lost_phones);
                     send_somehow(&mut mesh, dice.roll(0..3), payee, cents);
-                    if !ordered.contains(&payee) && !reported.contains(&payee) && cents <= spendable {
+                    if !ordered.contains(&payee) && !reported.contains_key(&payee) && cents <= spendable {
                         (spendable, paid[payee]) = (spendable - cents, paid[payee] + cents);
                     }
                 }

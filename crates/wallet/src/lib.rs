@@ -10,6 +10,7 @@
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
 //! | [`cash_out`] | What does it say that stalls have handed in, and are owed? |
+//! | [`lost_phones`] | Which phones does it say are reported lost? |
 //! | [`succession`] | Which accounts share their money through closings? |
 //! | [`note`] | Which request is a payment for, and what did its payer say? |
 //! | `owner::repaying` | What does she owe, and what should she repay now? |
@@ -31,6 +32,7 @@ pub mod history;
 mod identity;
 pub mod keystore;
 mod log;
+pub mod lost_phones;
 mod message;
 pub mod name_key;
 pub mod names;

@@ -12,6 +12,10 @@ use crate::names::Series;
 pub const PROGRAMME: u8 = 1;
 /// The first byte of an encrypted one.
 pub const ENCRYPTED_PROGRAMME: u8 = 4;
+/// The first byte of the series of a [report of a lost phone](crate::lost_phones).
+pub const LOST_PHONE: u8 = 8;
+/// The first byte of an encrypted one.
+pub const ENCRYPTED_LOST_PHONE: u8 = 9;
 
 /// The other 23 bytes go through a Feistel network, since a name has no room for a nonce, and no cipher has that block
 /// size. Four rounds make it a strong pseudorandom permutation (Luby and Rackoff).
@@ -28,14 +32,22 @@ impl NameKey {
         Self(blake3::derive_key("kestrel 2027 names of grants", &agency.seed()))
     }
 
-    /// A programme's series as its grants carry it. Any other series stays as it is.
+    /// A programme's or a report's series as the chain has it. Any other series stays as it is.
     pub fn encrypt(&self, series: Series) -> Series {
-        if series.0[0] == PROGRAMME { self.permute(series, 0..ROUNDS, ENCRYPTED_PROGRAMME) } else { series }
+        match series.0[0] {
+            PROGRAMME => self.permute(series, 0..ROUNDS, ENCRYPTED_PROGRAMME),
+            LOST_PHONE => self.permute(series, 0..ROUNDS, ENCRYPTED_LOST_PHONE),
+            _ => series,
+        }
     }
 
     /// The series of a name on the chain, whether that is encrypted or not.
     pub fn decrypt(&self, series: Series) -> Series {
-        if series.0[0] == ENCRYPTED_PROGRAMME { self.permute(series, (0..ROUNDS).rev(), PROGRAMME) } else { series }
+        match series.0[0] {
+            ENCRYPTED_PROGRAMME => self.permute(series, (0..ROUNDS).rev(), PROGRAMME),
+            ENCRYPTED_LOST_PHONE => self.permute(series, (0..ROUNDS).rev(), LOST_PHONE),
+            _ => series,
+        }
     }
 
     fn permute(&self, Series(mut bytes): Series, rounds: impl Iterator<Item = u8>, kind: u8) -> Series {

@@ -13,12 +13,14 @@ use kestrel_lattice::{
     Acct, Address, Amount, BlockId, BlockStore, Body, Hash, Lattice, LocalBody, Purpose, Ref, Verdict,
 };
 
-use crate::name_key::{NameKey, PROGRAMME};
+use crate::name_key::{LOST_PHONE, NameKey, PROGRAMME};
 use crate::succession::{OrderedClosings, Succession};
 use crate::{Order, Owner};
 
 /// The first byte of the series that stands for a [`GrantForSend`], which has no name on the chain.
 const FOR_SEND: u8 = 5;
+/// The first byte of the series that gives one recalled account's balance back. Its ordinals count the returns to all payees.
+pub const RETURN: u8 = 7;
 
 /// The payments that belong together, such as the grants of one programme.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +60,7 @@ impl From<Hash> for PaymentName {
     }
 }
 
-/// A named payment to sign. One to the agency itself is a mint.
+/// A named payment to sign. One to the agency itself is a mint, or the report of a lost phone.
 #[derive(Debug, Clone, Copy)]
 pub struct NamedOrder {
     /// Its name.
@@ -179,7 +181,7 @@ impl NameIndex {
         if let Some(grant) = named.for_send {
             return grant.body(to, amount, minute);
         }
-        let is_mint = to == lattice.network().agency_address();
+        let is_mint = to == lattice.network().agency_address() && named.name.series.0[0] != LOST_PHONE;
         let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute) };
         body.with_purpose(Purpose::Name(self.name_on_chain(lattice, named)))
     }
@@ -245,6 +247,7 @@ impl NameIndex {
             if let Some(AgencyPayment { to, amount, minute, name: Some(name), for_send, .. }) =
                 self.payment(lattice, at)
                 && self.find(to, &name).is_none()
+                && !self.has_returned_elsewhere(&name)
                 && !self.has_paid_succession(lattice, closings, (name.series, to), fork_seq)
             {
                 let unpaid = self.unpaid_amounts(lattice, name.series, to);
@@ -261,6 +264,13 @@ impl NameIndex {
         None
     }
 
+    /// Each series that starts with this byte, with the highest ordinal of its last payee.
+    pub(crate) fn last_ordinals(&self, kind: u8) -> impl Iterator<Item = (Series, u32)> {
+        let first = Series(std::array::from_fn(|at| if at == 0 { kind } else { 0 }));
+        let of_kind = self.series.range(first..).take_while(move |(series, _)| series.0[0] == kind);
+        of_kind.filter_map(|(series, index)| Some((*series, index.payments.last_key_value()?.0.1)))
+    }
+
     /// How many payments may have to be signed again.
     pub fn lost_count(&self) -> usize {
         self.lost.len()
@@ -269,6 +279,12 @@ impl NameIndex {
     /// Puts the payment that [`Self::next_lost`] has just given behind the others.
     pub fn defer_lost(&mut self) {
         self.lost.rotate_left(self.lost.len().min(1));
+    }
+
+    /// Whether the winning branch has given the same balance back to another key.
+    fn has_returned_elsewhere(&self, name: &PaymentName) -> bool {
+        let Some(index) = self.series.get(&name.series) else { return false };
+        name.series.0[0] == RETURN && index.payments.keys().any(|(_, ordinal)| *ordinal == name.ordinal)
     }
 
     /// Whether the winning branch has, since the fork, made as many payments to a payee's succession and its twins as have been lost.
@@ -397,12 +413,17 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
         payments.map(|(payee, _)| self.lattice.address(*payee))
     }
 
-    /// Every series on the winning chain. Grants for sends are in none.
+    /// What the winning chain has of one series.
+    pub fn total(&self, series: &Series) -> Option<SeriesTotal> {
+        self.index.series.get(series).map(|index| index.total)
+    }
+
+    /// Every series on the winning chain. Grants for sends and reports of lost phones are in none.
     pub fn totals(&self) -> BTreeMap<Series, SeriesTotal> {
         self.index
             .series
             .iter()
-            .filter(|(series, _)| series.0[0] != FOR_SEND)
+            .filter(|(series, _)| !matches!(series.0[0], FOR_SEND | LOST_PHONE))
             .map(|(series, index)| (*series, index.total))
             .collect()
     }

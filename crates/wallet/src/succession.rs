@@ -74,7 +74,7 @@ pub enum Stop {
     ClosingLapsed,
     /// A household has enrolled a replacement for it, or its closing waits for approval.
     #[error(
-        "the phone of that account or of its heir is reported lost, so whoever has it could spend the money: approve its closing, or decide about its replacement on the console's Households page"
+        "the phone of that account or of its heir is reported lost, so whoever has it could spend the money: close it, or decide about its replacement on the console's Households page, and correct or exclude one with the same ID number"
     )]
     ReportedLost,
 }

@@ -99,9 +99,24 @@ impl Books {
         Ok(Some(self.statuses()?.household(entry)))
     }
 
-    /// Only its details, without the bank account. No other record is compared with it.
+    /// An account's details for a report, without the bank account. They name and count every household that is paid there.
     pub fn details(&self, address: &Address) -> Result<Option<Details>> {
-        Ok(index::entry(&self.db, &address.to_string())?.map(|entry| entry.details))
+        let account = address.to_string();
+        let Some(Entry { mut details, .. }) = index::entry(&self.db, &account)? else { return Ok(None) };
+        let query = "SELECT address, name, place, members FROM second_households JOIN households ON address = listed_as
+                     WHERE account = ? ORDER BY time, position, address";
+        for second in self.list(query, [&account], |row| row.try_into())? {
+            let (listed_as, name, place, members): (String, String, String, _) = second;
+            if self.statuses()?.of(&listed_as) != Status::Ok {
+                continue;
+            }
+            details.name = format!("{} + {name}", details.name);
+            if place != details.place {
+                details.place = format!("{} + {place}", details.place);
+            }
+            details.members = details.members.saturating_add(members);
+        }
+        Ok(Some(details))
     }
 
     /// Up to 50 households with this address, ID number or phone number, or with words of their name and place that start so.
@@ -259,6 +274,6 @@ impl Books {
     }
 }
 
-fn parse(address: &str) -> Result<Address> {
+pub(super) fn parse(address: &str) -> Result<Address> {
     address.parse().map_err(|_| Error::Damaged)
 }

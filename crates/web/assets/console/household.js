@@ -14,7 +14,7 @@ import { attempt, card, listed, nameOf, person, stage, table } from "./parts.js"
 /** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], earlier_grants: Grant[], left_out: LeftOut[]}} Report */
 
 /** @type {Record<string, string>} */
-const STAGES = { collected: "final", forwarded: "final", uncollected: "provisional", sent: "sending" };
+const STAGES = { collected: "final", forwarded: "final", "given-back": "final", uncollected: "provisional", sent: "sending" };
 /** @type {Record<string, string>} */
 const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before", overpaid: "left-out-overpaid" };
 

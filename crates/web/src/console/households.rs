@@ -65,7 +65,7 @@ struct ListedGrant {
     cents: u64,
     /// In seconds since 1970.
     time: u64,
-    /// `sent`, `uncollected`, `collected`, `forwarded`, `taken-back`, `unfunded` or `rejected`.
+    /// `sent`, `uncollected`, `collected`, `forwarded`, `taken-back`, `given-back`, `unfunded` or `rejected`.
     state: &'static str,
 }
 

@@ -9,16 +9,16 @@ use kestrel_agency::grants::{
     Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
 };
 use kestrel_agency::returns;
-use kestrel_lattice::{Address, Amount, BlockId, Lattice};
+use kestrel_lattice::{Address, Amount, BlockId};
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
-use kestrel_wallet::names::NamedOrder;
+use kestrel_wallet::names::{AgencyRecord, NamedOrder};
 
 use super::grants::Terms;
 use super::programmes::{is_new, parse_name, record};
 use super::{Console, SLICE, refuse};
 
-type NodeLattice = Lattice<Log<<Folder as Disk>::File>>;
+type NodeRecord<'a> = AgencyRecord<'a, Log<<Folder as Disk>::File>>;
 
 /// What paying a file would do, as of the moment when it was checked.
 pub(super) struct Plan {
@@ -223,7 +223,7 @@ impl Judge {
     pub async fn next_slice<T: Send + 'static>(
         &mut self,
         console: &Console,
-        read: fn(&NodeLattice, Outcome) -> T,
+        read: fn(&NodeRecord, Outcome) -> T,
     ) -> Result<Option<Vec<(Grant, T)>>, Problem> {
         let Some(first) = self.grants.get(self.grants.len().saturating_sub(SLICE)).map(|grant| grant.to) else {
             return Ok(None);
@@ -234,7 +234,7 @@ impl Judge {
             super::has_history(device)?;
             let record = device.agency_record()?;
             let outcomes = slice.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows));
-            Ok(Some(outcomes.map(|(row, outcome)| (row.clone(), read(record.lattice, outcome))).collect()))
+            Ok(Some(outcomes.map(|(row, outcome)| (row.clone(), read(&record, outcome))).collect()))
         });
         turn.await?
     }

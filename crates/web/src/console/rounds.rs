@@ -69,8 +69,8 @@ pub(super) async fn report(
     let mut judge = Judge::new(&console, programme, (&round.confirmed, false), grants).await?;
     let mut states = BTreeMap::new();
     while let Some(slice) = judge
-        .next_slice(&console, |lattice, outcome| match outcome {
-            Outcome::Paid(payment) => Ok(PaidGrant::of(lattice, &payment)),
+        .next_slice(&console, |record, outcome| match outcome {
+            Outcome::Paid(payment) => Ok(PaidGrant::of(record, &payment)),
             unpaid => Err(unpaid.faults().first().copied()),
         })
         .await?

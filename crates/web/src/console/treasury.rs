@@ -1,6 +1,6 @@
 //! What the device must know of the books, since it decides every send of the agency's, and signs lost grants again by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_agency::books::{Books, Error};
@@ -8,18 +8,19 @@ use kestrel_lattice::Address;
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
 use kestrel_store::Folder;
+use kestrel_wallet::lost_phones::{LostPhones, Report};
 
 use super::{Console, has_history};
 
 /// The register's duplicates, and the phones that are reported lost.
 struct Register {
     twins: BTreeMap<Address, Vec<Address>>,
-    lost_phones: BTreeSet<Address>,
+    lost_phones: LostPhones,
 }
 
 impl Register {
-    fn read(books: &Books) -> Result<Self, Error> {
-        Ok(Self { twins: books.twins()?, lost_phones: books.lost_phones()? })
+    fn read(books: &Books, recorded: &[Report]) -> Result<Self, Error> {
+        Ok(Self { twins: books.twins()?, lost_phones: books.lost_phones(recorded)? })
     }
 
     fn tell(self, device: &mut Device<Folder>) {
@@ -32,7 +33,8 @@ impl Console {
     /// Call it after a change of the register or of the closings that wait for approval.
     pub(super) async fn share_register(&self) -> Result<(), Problem> {
         let _sharing = self.sharing.lock().await;
-        let register = self.office.books(|books, _| Register::read(books)).await?;
+        let recorded = self.handle.with(|device| device.recorded_lost_phones()).await?;
+        let register = self.office.books(move |books, _| Register::read(books, &recorded)).await?;
         Ok(self.handle.with(move |device| register.tell(device)).await?)
     }
 
@@ -58,7 +60,7 @@ impl Console {
 pub(super) fn share_books_at_start(console: Arc<Console>) {
     std::thread::spawn(move || {
         let _sharing = console.sharing.blocking_lock();
-        let read = console.office.if_readable(|books| Ok((Register::read(books)?, books.bank_files()?)));
+        let read = console.office.if_readable(|books| Ok((Register::read(books, &[])?, books.bank_files()?)));
         let Some((register, files)) = read else { return };
         _ = console.handle.blocking_with(move |device| {
             register.tell(device);
