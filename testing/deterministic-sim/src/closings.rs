@@ -2,8 +2,8 @@
 
 use kestrel_lattice::{Address, ClosingInstruction, ClosingOrder, ClosingTerms};
 
-use crate::Checked;
 use crate::world::World;
+use crate::{Checked, Event};
 
 /// In checkpoints.
 const LONG_LIFETIME: u64 = 100_000;
@@ -27,6 +27,7 @@ impl World {
         let latest = self.oracle.closing_orders.get(&account).and_then(|orders| orders.last());
         let is_renewed = latest.is_some_and(|it| it.heir == agency && it.last_checkpoint > self.oracle.released());
         if !is_renewed {
+            self.coverage.note(Event::OrderRenewed);
             self.give_order(account, agency, LONG_LIFETIME);
         }
     }

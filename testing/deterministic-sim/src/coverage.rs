@@ -217,6 +217,10 @@ kinds! {
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
     DamagedStandIn: "allowed: flushes at which a stand-in with a damaged log lacked a block that its lattice and wallet log had",
     DoubtEndedByStore: "allowed: doubts that ended as the owner went over to a store that had their evidence",
+    DisputeEndedWithMerge: "allowed: disputes that ended as a merge did, in a flush that brought nothing else",
+    DoubtMetBlocksAtStop: "allowed: doubts that were no longer followed, as a flush that crashed had taken in blocks",
+    OrderRenewed: "allowed: lapsed orders to close that the officer gave again, so that a payee could be paid",
+    MintedForTopUp: "allowed: mints for a repayment of the agency's own, as the rest of its money was owed to stalls",
     DelayedByOwnNode: "allowed: flushes at which a stand-in's check was delayed for its own node's backlog, on no certified node's word",
     CarriedUnderVoidLeaf: "allowed: crashes that left the record of a new ledger key, which dropped blocks that were only carried",
     ConfirmedAndDestroyed: "allowed: claims whose source's chain faults had taken from a certified node and every disk; if confirmed, it stays in the balance",
@@ -224,7 +228,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 29] = [
+const RARE: [Event; 33] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -246,6 +250,10 @@ const RARE: [Event; 29] = [
     Event::GoneWithLyingWitness,
     Event::DamagedStandIn,
     Event::DoubtEndedByStore,
+    Event::DisputeEndedWithMerge,
+    Event::DoubtMetBlocksAtStop,
+    Event::OrderRenewed,
+    Event::MintedForTopUp,
     Event::DelayedByOwnNode,
     Event::CarriedUnderVoidLeaf,
     Event::ConfirmedAndDestroyed,

@@ -28,6 +28,27 @@ impl Oracle {
         self.heir_on(&self.blocks_of(account).rfind(|id| self.is_anchored(id))?)
     }
 
+    /// Whether an order to close an account that is still open can no longer be carried out.
+    pub(super) fn has_lapsed_order(&self, account: Address) -> bool {
+        let has_lapsed =
+            |order: &ClosingOrder| self.released() >= order.last_checkpoint || self.heir_of(order.heir).is_some();
+        self.heir_of(account).is_none() && self.closing_orders.get(&account).into_iter().flatten().any(has_lapsed)
+    }
+
+    /// The cents of all that other owners have sent the agency. What the ledger forwards from a closed account is owed to nobody.
+    pub(super) fn handed_in(&self, agency: Address) -> u64 {
+        let mut cents = 0;
+        for (id, block) in self.blocks().filter(|(id, _)| id.account != agency) {
+            if let Body::Send { to, amount, .. } = block.body
+                && to == agency
+                && self.heir_on(id).is_none()
+            {
+                cents = amount.cents().saturating_add(cents);
+            }
+        }
+        cents
+    }
+
     /// The final money in a closed account that the ledger has yet to pass on.
     fn unforwarded(&self, closed: Address) -> u64 {
         let Some(head) = self.blocks_of(closed).rfind(|id| self.heir_on(id).is_some()) else { return 0 };

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_agency::CapSearch;
 use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::{CapSearch, sure_reserve};
 use kestrel_lattice::debts::forfeit_name;
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
 use kestrel_wallet::succession::{Stop, Succession};
@@ -29,8 +29,8 @@ impl World {
         self.on(host, Duration::ZERO, move |world| {
             let is_healed = world.is_healed;
             if is_healed {
-                world.mint_for_top_ups(host);
-                world.renew_lapsed_orders(host);
+                world.mint_for_top_ups(host)?;
+                world.renew_lapsed_orders(host)?;
             }
             let device = &mut world.hosts[host].process().device;
             let spendable = device.spendable();
@@ -55,25 +55,31 @@ impl World {
     }
 
     /// The agency's own repayments leave what stalls are owed. If only that holds one up, the officer mints.
-    fn mint_for_top_ups(&mut self, host: usize) {
+    /// The node must keep back no more than others have sent the agency, or she would cure a needless hold.
+    fn mint_for_top_ups(&mut self, host: usize) -> Checked {
         let device = &mut self.hosts[host].process().device;
         let due = device.owner().and_then(|owner| owner.debts().find(|debt| debt.due > 0)).map_or(0, |debt| debt.due);
         let balance = device.view().map_or(0, |view| view.balance().cents);
         if let Ok(amount) = Amount::try_from(due)
             && device.spendable() < due.min(balance)
         {
+            let kept = sure_reserve(device.lattice()).saturating_sub(device.spendable());
+            let handed_in = self.oracle.handed_in(self.fixture.network.agency_address());
+            ensure!(kept <= handed_in, "the agency keeps {kept} cents for stalls, which have handed in {handed_in}");
             let signed = device.pay_for_others(vec![Body::mint(amount)]);
+            self.coverage.note_if(signed.is_ok(), Event::MintedForTopUp);
             trace!(self, "THE AGENCY MINTS {due} for a repayment of its own: {signed:?}");
             self.flush_soon(host);
         }
+        Ok(())
     }
 
-    /// Only for the payees that the agency holds back for that reason.
-    fn renew_lapsed_orders(&mut self, host: usize) {
+    /// Only for the payees that the agency holds back for that reason, which must be true.
+    fn renew_lapsed_orders(&mut self, host: usize) -> Checked {
         let device = &self.hosts[host].process().device;
-        let (Ok(stopped), lattice) = (device.stopped_phones(), device.lattice()) else { return };
+        let (Ok(stopped), lattice) = (device.stopped_phones(), device.lattice()) else { return Ok(()) };
         if !stopped.0.values().any(|stop| *stop == Stop::ClosingLapsed) {
-            return;
+            return Ok(());
         }
         let terms = Terms { budget: Some(u64::MAX), ..Terms::default() };
         let mut payees = Vec::from_iter(Plan::of(lattice, &CapSearch::whole(lattice), &terms).payees().into_keys());
@@ -82,8 +88,13 @@ impl World {
         let last_heir =
             |payee: Address| Succession::of(lattice, &Default::default(), &payee).heirs.pop().unwrap_or(payee);
         for account in BTreeSet::from_iter(payees.into_iter().map(last_heir)) {
+            ensure!(
+                self.oracle.has_lapsed_order(account),
+                "the agency holds {account:?}, and no order for it has lapsed"
+            );
             self.renew_lapsed_order(account);
         }
+        Ok(())
     }
 
     /// At most once. Runs when the agency has signed a repayment of another account's send.

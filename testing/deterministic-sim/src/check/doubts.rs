@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockId, Day, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Day, Hash, Lattice, Verdict};
 use kestrel_node::Message;
 use kestrel_sync::{gossip, session};
 use kestrel_wallet::advice::Basis;
@@ -99,7 +99,41 @@ struct Doubt {
     /// Whether only her wallet log holds it, and her store has nothing against the payment any more.
     is_only_logged: bool,
     /// What certified nodes had told her stand-in of the payment when the doubt arose. That cannot end it.
-    earlier_words: Option<Basis>,
+    earlier_words: Option<Hash>,
+}
+
+/// The hash of what certified nodes have said of a payment. Her own claim changes its basis, and not this.
+fn words_of(basis: Basis) -> Option<Hash> {
+    match basis {
+        Basis::Words(words) | Basis::AwaitsSource(words) => Some(words),
+        Basis::Nothing | Basis::Lattice => None,
+    }
+}
+
+/// What a full node's lattice has taken in since the last flush.
+#[derive(Clone, Copy, Default)]
+struct Growth {
+    /// A checkpoint, or another account's block.
+    has_others: bool,
+    /// A block of the owner's. She may have signed it just now.
+    has_own: bool,
+}
+
+impl Growth {
+    fn of(lattice: &Lattice<impl BlockStore>, (blocks, checkpoint): (u32, u64), owner: Address) -> Self {
+        let mut growth = Self { has_others: lattice.last_checkpoint().0 > checkpoint, has_own: false };
+        for at in lattice.refs(blocks.min(lattice.len())..lattice.len()) {
+            let is_own = lattice.address(lattice.fields(at).account) == owner;
+            growth.has_own |= is_own;
+            growth.has_others |= !is_own;
+        }
+        growth
+    }
+
+    /// Her own chain can only show whether she has claimed a payment before.
+    fn bears_on(self, doubt: &Doubt) -> bool {
+        self.has_others || self.has_own && doubt.is_of_earlier_sale
+    }
 }
 
 impl HeldDoubts {
@@ -120,11 +154,14 @@ impl World {
     /// Call it as a host stops. A flush that has crashed may have acted on evidence, and a power cut may take a doubt that
     /// its owner has not been shown.
     pub fn note_doubts_at_stop(&mut self, host: usize, loses_power: bool) {
-        let Host { doubts: held, process, .. } = &mut self.hosts[host];
+        let Host { doubts: held, process, address, .. } = &mut self.hosts[host];
         let lattice = process.as_ref().and_then(|process| process.device.lattice_if_full());
-        let has_grown = lattice.is_some_and(|it| it.len() > held.lattice.0 || it.last_checkpoint().0 > held.lattice.1);
+        let growth = lattice.map(|lattice| Growth::of(lattice, held.lattice, *address)).unwrap_or_default();
         let news = std::mem::take(&mut held.news);
-        held.payments.retain(|send, doubt| !has_grown && !held.has_bundle && !news.bears_on(send, doubt));
+        held.payments.retain(|send, doubt| !held.has_bundle && !news.bears_on(send, doubt));
+        for _ in held.payments.extract_if(.., |_, doubt| growth.bears_on(doubt)) {
+            self.coverage.note(Event::DoubtMetBlocksAtStop);
+        }
         held.end_admitted_disputes();
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
         held.has_admitted = false;
@@ -137,7 +174,8 @@ impl World {
         let (Some(owner), Some(view)) = (device.owner(), device.view()) else { return Ok(()) };
         let lattice = device.lattice_if_full().map_or((0, 0), |it| (it.len(), it.last_checkpoint().0));
         let has_grown = lattice.0 > held.lattice.0 || lattice.1 > held.lattice.1;
-        let has_blocks = has_grown || held.has_bundle;
+        let growth = device.lattice_if_full().map(|it| Growth::of(it, held.lattice, host.address)).unwrap_or_default();
+        let had_bundle = held.has_bundle;
         let awaits_merge = device.lattice_if_full().is_some_and(|it| it.disputes().await_end_of_merge());
         let has_merged = held.awaited_merge && !awaits_merge;
         let is_written = !device.is_storage_full() && owner.unlogged_for_advice().is_empty();
@@ -176,19 +214,19 @@ impl World {
                 }
                 // A stand-in checks no payment of hers to herself, since she hands over no goods for that.
                 (false, true) => {
-                    let basis = view.basis(&send);
-                    send.account == host.address
-                        || matches!(basis, Basis::Words(_) | Basis::AwaitsSource(_))
-                            && Some(basis) != doubt.earlier_words
+                    let words = words_of(view.basis(&send));
+                    send.account == host.address || words.is_some() && words != doubt.earlier_words
                 }
                 _ => false,
             };
-            let has_evidence = has_blocks || news.bears_on(&send, &doubt) || has_merged && doubt.is_dispute;
-            let stands = earlier.contains_key(&send) && !has_evidence;
+            let has_evidence = had_bundle || growth.bears_on(&doubt) || news.bears_on(&send, &doubt);
+            let lacks_evidence = earlier.contains_key(&send) && !has_evidence;
+            let stands = lacks_evidence && !(has_merged && doubt.is_dispute);
             let was_doubted = stands && (!is_answered || doubt.is_of_earlier_sale);
             let is_clear = trace.check.allows_accepting() && trace.funds.origin == Origin::Clean;
             ensure!(!was_doubted || !is_clear, "{} has dropped its doubt of {send:?} with no new evidence", host.name);
             self.coverage.note_if(stands && is_clear, Event::DoubtEndedByStore);
+            self.coverage.note_if(lacks_evidence && !stands && is_clear, Event::DisputeEndedWithMerge);
             let is_doubted = trace.funds.origin == Origin::Disputed
                 || !trace.check.allows_accepting() && trace.check != Check::Pending;
             // A stand-in cannot tell what she has claimed. The lattice that takes over has her whole chain.
@@ -196,7 +234,8 @@ impl World {
             if was_doubted || is_doubted && is_written && !awaits_chain {
                 if !earlier.contains_key(&send) {
                     self.coverage.note(Event::Doubted);
-                    doubt.earlier_words = device.stand_in_wallet().map(|wallet| wallet.view().basis(&send));
+                    doubt.earlier_words =
+                        device.stand_in_wallet().and_then(|wallet| words_of(wallet.view().basis(&send)));
                 }
                 let has_other_cause = matches!(trace.check, Check::Failed | Check::Outdated | Check::MaybeClaimed);
                 let is_dispute = trace.funds.origin == Origin::Disputed && !has_other_cause;
