@@ -151,3 +151,47 @@ test("the page says whether a payment is proved, confirmed or still waiting", as
   await kiosk.stop();
   await sell(900, "wait", "waiting", "Still waiting:");
 });
+
+for (const isChainLost of [true, false]) {
+  test(`confirmed money is ${isChainLost ? "shown apart once the gateway lacks its chain" : "in the total while the gateway has its chain"}`, async (t) => {
+    // The money has come by way of account 1, whose chain is too long for a light wallet to prove.
+    const rig = new Rig(t);
+    const rows = ["all,0,1,5000,1", "all,0,2,5000,1", ...Array(3000).fill("east,1,4,1,0"), "east,1,5,700,1", "east,5,2,700,0"];
+    rig.forge(rows.map((row) => `${TODAY},${row}`), [2, 3], [3]);
+    const kiosk = await rig.phone(3, { side: "east" });
+    const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [kiosk] });
+    await stall.overrule();
+    const money = async () => (await stall.call("wallet")).money ?? {};
+    await until(async () => (await money()).confirmed === 700);
+    const till = await rig.open(stall.link);
+    await sees(till, ".balance .total", "57.00");
+    assert.equal((await money()).undelivered, 0);
+
+    await kiosk.stop();
+    await rig.phone(3, { side: isChainLost ? "all" : "east", peers: [await rig.ledger(), stall] });
+    await until(async () => (await money())[isChainLost ? "undelivered" : "final"] === (isChainLost ? 700 : 5700));
+    await sees(till, ".balance .total", isChainLost ? "50.00" : "57.00");
+    const { shown, undelivered } = await money();
+    assert.deepEqual([shown, undelivered], [5700, isChainLost ? 700 : 0]);
+    if (isChainLost) await sees(till, ".balance .note.care", /7\.00.*confirmed in another place/);
+  });
+}
+
+test("a stale balance is called the last known amount", async (t) => {
+  const rig = new Rig(t);
+  rig.forge([`${TODAY},all,0,2,5000,1`], [2, 3]);
+  const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [await rig.phone(3)] });
+  await stall.overrule();
+  const till = await rig.open(stall.link);
+  await sees(till, ".part.provisional", "50.00");
+  assert.doesNotMatch(await till.locator(".balance h1").innerText(), /Last known/);
+  // The state is staged. crates/kestrel/tests/light_attacks/eclipse.rs has a real relay that keeps answers back.
+  await till.route("**/v1/changes*", async (route) => {
+    const news = await (await route.fetch()).json();
+    news.wallet.money.stale = true;
+    await route.fulfill({ json: news });
+  });
+  await sees(till, ".balance h1", "Last known amount");
+  await sees(till, ".balance .total", "50.00");
+  await till.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -144,7 +144,8 @@ def restarted_kiosk_behind_a_closed_relay_cannot_sign(binary: Path, trigger: boo
 @case
 def huge_overdrafts_hide_a_waiting_cheat_from_the_agency(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A cheat owes for a lost send and for three overdrafts, which with the trigger add up to over 2^64 cents. A later
-    send of his then reaches the ledger without its source. The console must name him, and one order end the wait."""
+    send of his then reaches the ledger without its source. The console must name him, he must be in arrears, and one
+    order must end the wait."""
     rig.HOST = rig.own_host()
     with World(binary) as world:
         overdrafts = [("a", 1, 2, 2**63 - 1 if trigger else 2**60, 0)] * 3
@@ -164,11 +165,15 @@ def huge_overdrafts_hide_a_waiting_cheat_from_the_agency(binary: Path, trigger: 
         friend.stop()
         for name in ("blocks.log", "lattice.snapshot"):
             (world.root / "cheat" / name).unlink(missing_ok=True)
-        world.start("cheat", 1, "node", ["--peer", f"{rig.HOST}:{world.gateway(7, 'net/b').port}"])
+        gateway = world.gateway(7, "net/b")
+        world.start("cheat", 1, "node", ["--peer", f"{rig.HOST}:{gateway.port}"])
         need(lambda: ledger.status()["waiting_sends"], "waiting send")
         overdue = poll(lambda: ledger.call("console")["waiting_payers"], bool, 50)
         if [payer["address"] for payer in overdue] != [world.address[1]]:
             return False, f"the console names {overdue} after five cheat's hours"
+        standing = poll(lambda: gateway.call(f"standings/{world.address[1]}")["standing"], "arrears".__eq__, 20)
+        if standing != "arrears":
+            return False, f"his standing is {standing}, as if his debts added up to nothing"
         world.run("settlement", "force", world.address[1], "--data", "net/ledger")
         waiting = poll(lambda: ledger.status()["waiting_sends"], lambda count: not count, 40)
         return not waiting, f"{waiting} sends wait after the order"

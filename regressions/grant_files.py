@@ -35,8 +35,8 @@ def an_offices_file_is_misread(binary, trigger):
         fill, misread = enrol(office), []
         paths = sorted(FILES.glob("read/*.csv")) if trigger else [PLAIN]
         for path in paths:
-            # One of the three is over ten times the others.
-            done = office.grants(fill(path), "May food", "--confirm", "1-50")
+            # The second of the three is over ten times the others.
+            done = office.grants(fill(path), "May food", "--confirm", "5" if path.stem == "title-row" else "3")
             if done.returncode != 0 or not re.search(r"to pay +3 grants +1375\.50", done.stdout):
                 misread.append(path.name)
         return paths and not misread, f"of {len(paths)} files, these were misread: {misread}"
@@ -63,8 +63,10 @@ def a_file_that_was_saved_again_pays_twice(binary, trigger):
         for first in sorted(FILES.glob("twice/*.1.csv")):
             name = first.name.removesuffix(".1.csv")
             before = need(lambda: office.balance("agency"), "balance at the agency")
-            office.grants(fill(first), name, "--pay", "--skip-faults")
-            office.grants(fill(first.with_name(f"{name}.2.csv") if trigger else first), name, "--pay")
+            office.grants(fill(first), name, "--pay", "--skip-faults", "--even-if-repeated")
+            office.grants(
+                fill(first.with_name(f"{name}.2.csv") if trigger else first), name, "--pay", "--even-if-repeated"
+            )
             paid[name] = before - need(lambda: office.balance("agency"), "balance at the agency")
         return set(paid.values()) == {15000}, f"for three grants of 5000, the agency has paid {paid}"
 

@@ -41,10 +41,10 @@ def pay_ignores_a_repeated_programme(binary: Path, trigger: bool) -> tuple[bool,
         file = file_of(office, 5000, 5000, 5000)
         office.grants(file, "June food", "--pay").check_returncode()
         second = file if trigger else file.replace(",5000", ",4000")
-        first = office.grants(second, "Rations", "--pay", is_new_round=False)
-        office.grants(second, "Rations", "--pay", "--skip-faults", is_new_round=False)
+        first = office.grants(second, "Rations", "--pay")
+        office.grants(second, "Rations", "--pay", "--skip-faults")
         unasked = paid_by(office, "Rations")
-        office.grants(second, "Rations", "--pay").check_returncode()
+        office.grants(second, "Rations", "--pay", "--even-if-repeated").check_returncode()
         seen = (unasked, "--even-if-repeated" in first.stderr, paid_by(office, "Rations"))
         right = (0, True, 15_000) if trigger else (12_000, False, 12_000)
         return seen == right, f"paid, asked, and paid in the end: {seen}"

@@ -26,7 +26,7 @@ def stolen_phone_keeps_its_money(binary, trigger):
             done(office, "POST closings", {"account": doubtful["twin"]["address"], "heir": new})
             need(lambda: office.get("old", "wallet")["standing"] == "closed", "closing on the stolen phone")
             assert office.run("pay", new, 1, "--data", "old").returncode != 0
-        office.grant(["old"], programme="June food")
+        office.grant(["old"], 5000, "June food", "--even-if-repeated")
         carry_list(office)
         has = poll(lambda: office.balance(holder), lambda cents: cents == 10_000, 60)
         listed = [row["address"] for row in done(office, "GET export/grants.csv?each=1").rows()]

@@ -144,18 +144,13 @@ class Programme:
         phrase = self.ok("key", "phrase", "--key", f"{old}.key")
         self.ok("key", "restore", "--key", f"{new}.key", *NET, "--peer", self.at(near), stdin=phrase)
 
-    def grants(self, file: str | bytes, programme: str, *flags: str, is_new_round: bool = True) -> Finished:
-        """Cases pay a month's rounds within a minute. So if the command asks whether it is a new round, it is."""
+    def grants(self, file: str | bytes, programme: str, *flags: str) -> Finished:
         (self.dir / "grants.csv").write_bytes(file if isinstance(file, bytes) else file.encode())
-        words = ["grants", "grants.csv", "--programme", programme, "--data", "agency", *flags]
-        done = self.run(*words)
-        if is_new_round and "held back, since another programme" in done.stdout:
-            return self.run(*words, "--even-if-repeated")
-        return done
+        return self.run("grants", "grants.csv", "--programme", programme, "--data", "agency", *flags)
 
-    def grant(self, names: Iterable[str], cents: int = 5000, programme: str = "May food") -> None:
+    def grant(self, names: Iterable[str], cents: int = 5000, programme: str = "May food", *flags: str) -> None:
         file = "address,cents\n" + "".join(f"{self.address(name)},{cents}\n" for name in names)
-        assert wait(lambda: self.grants(file, programme, "--pay").returncode == 0), "the grants were not paid"
+        assert wait(lambda: self.grants(file, programme, "--pay", *flags).returncode == 0), "the grants were not paid"
 
     def balance(self, name: str, at: str | None = None) -> int | None:
         return self.get(at or name, f"accounts/{self.address(name)}").get("balance")

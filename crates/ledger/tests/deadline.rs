@@ -436,6 +436,21 @@ fn a_cheat_whose_fork_is_decided_waits_until_his_account_is_forced_and_then_has_
     }
 }
 
+/// So many losers are not read, and may hide a second receive.
+#[test]
+fn an_account_with_more_losers_than_are_read_has_the_cheat_s_hour() {
+    for losers in [debts::MOST_LOSERS, debts::MOST_LOSERS + 1] {
+        let (mut case, second) = send_money_round();
+        case.wait(10);
+        let mut head = case.open(Victim::CHEAT);
+        for _ in 0..losers {
+            head = case.add(Victim::CHEAT, head, case.pay(4, 1));
+        }
+        case.wait(120);
+        assert_eq!(case.is_final(&second), losers > debts::MOST_LOSERS, "{losers} losers");
+    }
+}
+
 #[test]
 fn an_order_for_an_account_outlasts_a_restart_takes_no_longer_for_many_sends_and_spares_later_ones() {
     let mut case = Victim::new();

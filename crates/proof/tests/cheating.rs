@@ -3,7 +3,9 @@
 use kestrel_lattice::fixture::mint;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Amount, BlockId, Body, Run, Verdict};
-use kestrel_proof::{Base, Builder, Evidence, FullProver, MerkleProof, PartialLattice, State, StateRoot, prove};
+use kestrel_proof::{
+    Base, Builder, Evidence, Flag, Flags, FullProver, MerkleProof, PartialLattice, Standings, State, StateRoot, prove,
+};
 
 const AGENCY: usize = 0;
 const CHEAT: usize = 1;
@@ -165,4 +167,31 @@ fn a_rejected_mint_does_not_stand_in_for_a_source() {
 
     let from_full_node = prove(&FullProver::new(&town.lattice, None), &send, usize::MAX).unwrap();
     assert_eq!(wallet(&town, [from_full_node]).judge_block(&send).verdict, Verdict::Applied);
+}
+
+/// An account that is only short is flagged later. Overdrafts of over 2^64 cents in all must not hide a double spend from that.
+#[test]
+fn huge_overdrafts_neither_clear_an_account_nor_hide_its_double_spend() {
+    let sums_to_2_to_the_64 = [Amount::MOST, Amount::MOST, 2];
+    for (overdrafts, has_forked, is_only_short) in [
+        ([9, 9, 9], false, true),
+        ([9, 9, 9], true, false),
+        (sums_to_2_to_the_64, true, false),
+        ([Amount::MOST; 3], true, false),
+    ] {
+        let mut town = Town::new(&[1, 0, 0]);
+        let first = town.pay(CHEAT, PAYEE, 1);
+        if has_forked {
+            town.fork(CHEAT, &first, true);
+        }
+        overdrafts.into_iter().for_each(|cents| _ = town.send(CHEAT, OTHER, cents));
+        town.anchor();
+        let (standings, cheat) = (Standings::default(), town.account(CHEAT));
+        let flags = Flags::new(&town.lattice, &standings);
+        assert_eq!(
+            (flags.of(cheat), flags.is_only_short(cheat)),
+            (Some(Flag::Arrears), is_only_short),
+            "{overdrafts:?}"
+        );
+    }
 }

@@ -14,7 +14,7 @@ use super::nodes::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
     cluster, first_advice, has_advice, invented, light, mainland, overruled, page, ready,
 };
-use super::rig::{VILLAGE, relay, relay_if};
+use super::rig::{VILLAGE, happens_within, relay, relay_if};
 
 const NEIGHBOUR: usize = 3;
 
@@ -258,4 +258,31 @@ fn shadow_a_false_route_that_keeps_being_withdrawn_does_not_keep_finality_from_a
         wire.send(Light::Route(None));
         sleep(Duration::from_millis(50));
     });
+}
+
+/// The cheat is her only link. He draws her route, and passes on the ledger's heartbeats. He stops relaying her queries.
+#[test]
+fn a_balance_whose_answers_are_kept_back_is_called_stale_and_names_its_checkpoint() {
+    let cluster = cluster();
+    let [ledger, gateway] = mainland(&cluster);
+    drop(ready(&cluster, [STALL], &[GATEWAY]));
+    let (cheat, stall) = (Cheat::new(&cluster, CHEAT), light(&cluster, STALL, &[]));
+    let (mut wire, mut link) = (cheat.wire(&stall), Wire::as_light_wallet(&cluster.member(CHEAT), &gateway));
+    wire.claim_to_be_the_ledger();
+    let mut money = |passes_queries: bool| {
+        let heartbeat =
+            |message: &Message| matches!(message, Message::Light(Light::Heartbeat(_))).then(|| message.clone());
+        while let Some(heartbeat) = link.take(heartbeat) {
+            wire.send(heartbeat);
+        }
+        relay_if(&mut wire, &mut link, |_| passes_queries);
+        stall.get("wallet").1["money"].take()
+    };
+    eventually("she has a current balance", || money(true)["stale"] == false);
+
+    let id = gateway.pay(7, cluster.addresses[STALL]).1["id"].take();
+    await_applied_for_good(&ledger, id.as_str().unwrap());
+    assert!(happens_within(200, || money(false)["stale"] == true), "she is not told");
+    let (stale, latest) = (money(false), ledger.status()["checkpoint"].as_u64());
+    assert!(stale["final"] == GRANT && stale["checkpoint"].as_u64() < latest, "{stale}");
 }
