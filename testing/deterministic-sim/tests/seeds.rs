@@ -99,11 +99,14 @@ fn a_light_wallet_clears_a_forked_owner_whom_the_ledger_does_not_flag() {
     replay(2305843017633757184);
 }
 
+/// B30: a witness that was paused twice, on a full disk, was late to offer its block. The seed passes since it has been
+/// dealt afresh, and now pauses no wallet twice. That bug was never traced.
 #[test]
-fn a_paused_witness_with_a_full_disk_offers_its_block_in_time() {
-    replay_open(144115196495932563, &["is not offered"]);
+fn the_seed_that_once_showed_a_late_offer_keeps_the_promises() {
+    replay(144115196495932563);
 }
 
+/// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(8420050345, &[" has balances ("]);
@@ -127,7 +130,8 @@ fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
 }
 
 /// In a slow line of 27, a wallet is still fetching leaves after 300 s. Or the ledger has signed nothing by then, since a cheat who
-/// visited it just after its restart is on the list of gateways that it awaits.
+/// visited it just after its restart is on the list of gateways that it awaits. The seed passes at times, and the test of this
+/// name in `device/tests/light/slow_answers.rs` always shows the first.
 #[test]
 fn a_long_slow_line_settles_in_five_minutes() {
     replay_open(91005322, &[&LIGHT_WALLET_IS_BEHIND[..], &["is still applied (provisional"]].concat());
