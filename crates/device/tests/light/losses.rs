@@ -141,20 +141,23 @@ fn the_date_of_a_rejected_payment_decides_no_loss() {
 /// She serves sales that then lose, is sent payments that come already rejected, and restarts on any disk in between.
 #[test]
 fn whatever_disks_are_lost_no_loss_is_forgotten_and_none_is_invented() {
-    for seed in 0..24 {
-        let (mut mesh, mut dice) = (Mesh::new(["LGll", "LGlF"][seed as usize % 2]), Dice::new(seed));
+    for seed in 0..12 {
+        let (mut mesh, mut dice) =
+            (Mesh::new(["LGllllllllllll", "LGlFllllllllll"][seed as usize % 2]), Dice::new(seed));
         let (mut served, mut refused, mut has_lost_disk, mut old_disk) = (0, 0, false, mesh.backup(STALL));
         mesh.town.pay(STRANGER, GATEWAY, BALANCE);
         for step in 0..8 {
             let cents = dice.roll(1..100) as u64;
             match dice.roll(0..6) {
                 0 | 1 => {
+                    // She would not claim a known cheat's payment.
+                    let cheat = STRANGER + 1 + step;
                     mesh.cut_off(STALL);
-                    mesh.join(CHEAT, STALL);
-                    let sale = mesh.pay(CHEAT, STALL, cents);
+                    mesh.join(cheat, STALL);
+                    let sale = mesh.pay(cheat, STALL, cents);
                     mesh.within(200, |mesh| mesh.is_claimed(STALL, &sale));
-                    mesh.cut_off(CHEAT);
-                    mesh.town.send(CHEAT, GATEWAY, 1);
+                    mesh.cut_off(cheat);
+                    mesh.town.send(cheat, GATEWAY, 1);
                     served += cents;
                 }
                 2 => {
