@@ -35,7 +35,7 @@ The other cases with no test are as [their own entries](no-more-than-was-heard.m
 | `check/doubts.rs`: a stand-in's word | It compared the whole basis, so the owner's own claim passed for a new word. It now compares only what nodes have said. |
 | `check/doubts.rs`: the end of a merge | It excuses a doubt only if a backlog was its sole cause, and `backlogs.rs` judges that. It stays, and each use is now counted. |
 | `check/doubts.rs`: a lattice that has grown | Any block counted as evidence, at a stop and in every flush. The owner's own blocks now count only against a doubt that she has claimed the payment before. Uses at a stop are counted. |
-| The simulated officer | She stays, since the old workload demands that the agency pays a phone whose closing has lapsed, or spends stalls' money. Both were bugs. But each of her steps must now be justified by the oracle: an order that has lapsed, or hand-ins that cover what the node keeps back. Both are counted. |
+| The simulated officer | She stays, since the old workload demands that the agency pays a phone whose closing has lapsed, or spends stalls' money. Both were bugs. But each of her steps must now be justified by the oracle: an order that has lapsed, or hand-ins that cover what the node keeps back. Both are counted. Her two seeds no longer take those steps, nor did 70 others, so these two checks have yet to run. |
 | `huge_overdrafts…` | The sum that had overflowed now only delays a flag. A test in `proof/tests/cheating.rs` guards it, and the case also demands the cheat's standing. |
 | `Programme.grants` | It said "new round" whenever the command asked. The few cases that repeat a round now pass `--even-if-repeated` themselves. `grant_files.py` confirms only the large row. |
 | `MOST_LOSERS` | `ledger/tests/deadline.rs` has an account at the bound, and one past it. |
@@ -62,3 +62,7 @@ Four open seeds pass. None is known to be fixed.
 
 Seed 816411 refused [one sale](promise-check-16.md#offline-trade) again, and this time we looked. The traveller had been paid and had paid in town, and her leaf was from checkpoint 29. The village's kiosk was at checkpoint 3, and could not work out her balance (`lacks-blocks`).
 That is [B29](b29-cut-off-full-stall.md#what-remains): she is refused before she signs, and nothing is lost.
+
+## A random test of lost disks
+The rule that a lost disk hides no loss has directed tests, and no random one. One was written, `whatever_disks_are_lost…`, and is in the history. It fails on its first seed, by its own staging: the rival of its second sale never beats that at the rig's ledger. The stall agrees with the ledger, and counts that sale as at risk.
+It was taken out unfinished.

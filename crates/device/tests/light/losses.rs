@@ -12,7 +12,7 @@ use kestrel_sync::Config;
 use kestrel_wallet::history::Money;
 use kestrel_wallet::page::Limit;
 
-use crate::rig::{BALANCE, Dice, LEDGER, MINUTE, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const CHEAT: usize = 2;
@@ -134,53 +134,6 @@ fn the_date_of_a_rejected_payment_decides_no_loss() {
             let mut page = mesh[STALL].page(Limit { cents: 10_000, written_off: 0 });
             page.write_off(&page.final_losses().into_iter().collect());
             assert_eq!(page.summary().money.map(|it| [it.may_have_lost, it.at_risk]), Some([0, 0]));
-        }
-    }
-}
-
-/// She serves sales that then lose, is sent payments that come already rejected, and restarts on any disk in between.
-#[test]
-fn whatever_disks_are_lost_no_loss_is_forgotten_and_none_is_invented() {
-    for seed in 0..12 {
-        let (mut mesh, mut dice) =
-            (Mesh::new(["LGllllllllllll", "LGlFllllllllll"][seed as usize % 2]), Dice::new(seed));
-        let (mut served, mut refused, mut has_lost_disk, mut old_disk) = (0, 0, false, mesh.backup(STALL));
-        mesh.town.pay(STRANGER, GATEWAY, BALANCE);
-        for step in 0..8 {
-            let cents = dice.roll(1..100) as u64;
-            match dice.roll(0..6) {
-                0 | 1 => {
-                    // She would not claim a known cheat's payment.
-                    let cheat = STRANGER + 1 + step;
-                    mesh.cut_off(STALL);
-                    mesh.join(cheat, STALL);
-                    let sale = mesh.pay(cheat, STALL, cents);
-                    mesh.within(200, |mesh| mesh.is_claimed(STALL, &sale));
-                    mesh.cut_off(cheat);
-                    mesh.town.send(cheat, GATEWAY, 1);
-                    served += cents;
-                }
-                2 => {
-                    let minute = dice.roll(2..2 * MINUTE as usize) as u32;
-                    mesh.town.sign(STRANGER, Body::send(mesh.address(STALL), cents.try_into().unwrap(), minute));
-                    refused += cents;
-                }
-                3 => old_disk = mesh.backup(STALL),
-                4 => mesh.cut_power(STALL),
-                _ => {
-                    mesh.start_from(STALL, [old_disk.copy(), Default::default()][dice.roll(0..2)].copy());
-                    has_lost_disk = true;
-                }
-            }
-            mesh.town.anchor();
-            mesh.publish_to(LEDGER);
-            mesh.cut_off(GATEWAY);
-            mesh.chain(&[LEDGER, GATEWAY, STALL]);
-            mesh.wait(120);
-            let [lost, may_have_lost] = losses(&mut mesh).unwrap();
-            let at = format!("seed {seed}, step {step}: {lost} and {may_have_lost}, of {served} and {refused}");
-            assert!(lost <= served && (served..=served + refused).contains(&(lost + may_have_lost)), "{at}");
-            assert!(has_lost_disk || may_have_lost == 0, "{at}");
         }
     }
 }
