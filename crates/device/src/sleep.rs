@@ -14,16 +14,24 @@ use crate::Device;
 pub(crate) struct Sleep {
     /// Something has happened since the last flush.
     pub has_news: bool,
-    /// How many blocks a full node held after it.
+    /// The same for messages that only [pass through](crate::transit).
+    pub has_transit: bool,
     /// See [`Device::await_callers`].
     pub callers_due_at: Duration,
+    /// How many blocks a full node held after the last flush.
     blocks: u32,
     follow_up_at: Option<Duration>,
 }
 
 impl Sleep {
     pub fn new() -> Self {
-        Self { has_news: true, callers_due_at: Duration::ZERO, blocks: 0, follow_up_at: None }
+        Self { has_news: true, has_transit: false, callers_due_at: Duration::ZERO, blocks: 0, follow_up_at: None }
+    }
+
+    /// Makes the next flush a whole one.
+    pub fn count_transit_as_news(&mut self) {
+        self.has_news |= self.has_transit;
+        self.has_transit = false;
     }
 }
 
@@ -63,14 +71,31 @@ impl<D: Disk> Device<D> {
 
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.
     pub fn wake_at(&self) -> Option<Duration> {
-        if self.sleep.has_news || self.has_new_work() {
+        if self.sleep.has_news || self.sleep.has_transit || self.has_new_work() {
             return Some(self.cx.clock.now());
         }
+        self.next_timer()
+    }
+
+    fn next_timer(&self) -> Option<Duration> {
         self.cx.clock.wake_at().into_iter().chain(self.sleep.follow_up_at).min()
+    }
+
+    /// Whether there is nothing to do but to pass messages on.
+    pub(crate) fn has_only_transit(&self, now: Duration) -> bool {
+        let is_due = self.next_timer().is_some_and(|at| at <= now);
+        let has_more = self.sleep.has_news || is_due || !self.cx.actions.is_empty() || !self.cx.is_sound();
+        self.sleep.has_transit && !has_more
+    }
+
+    /// Whether a light wallet's last flush has earned one more. That costs less at once than after a wake-up of its own.
+    pub(crate) fn follows_up_at_once(&self) -> bool {
+        self.sleep.follow_up_at.is_some() && self.role.light().is_some()
     }
 
     /// A flush begins, and will book its wake-ups afresh.
     pub(crate) fn wake(&mut self, now: Duration) {
+        self.sleep.count_transit_as_news();
         let clock = &mut self.cx.clock;
         clock.advance(now);
         self.sleep.has_news |= clock.wake_at().is_some_and(|at| at <= clock.now());

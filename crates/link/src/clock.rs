@@ -8,6 +8,9 @@ use std::pin::Pin;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub(crate) use system::TimerFd;
+
 /// The host's clock.
 pub trait Clock: Send + Sync + 'static {
     /// The present moment. It never goes back, and it must advance while the system is suspended.
@@ -66,7 +69,7 @@ fn since_boot() -> Duration {
 mod system {
     use std::os::fd::OwnedFd;
 
-    use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+    use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
     use tokio::io::Interest;
     use tokio::io::unix::AsyncFd;
 
@@ -75,27 +78,41 @@ mod system {
     pub const CLOCK: ClockId = ClockId::Boottime;
 
     pub fn alarm() -> io::Result<Box<dyn Alarm>> {
-        let timer =
-            rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped, and nothing replaces it.
-        #[allow(unsafe_code)]
-        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Box::new(TimerFd(timer)))
+        Ok(Box::new(TimerFd::new()?))
     }
 
-    struct TimerFd(AsyncFd<OwnedFd>);
+    /// Any thread may set it, and that wakes none.
+    pub struct TimerFd(AsyncFd<OwnedFd>);
+
+    impl TimerFd {
+        pub fn new() -> io::Result<Self> {
+            let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+            let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
+            // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped, and nothing replaces it.
+            #[allow(unsafe_code)]
+            let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+            Ok(Self(timer))
+        }
+
+        /// It rings after `first`, and then once a `period`. Zero means never.
+        pub fn set(&self, first: Duration, period: Duration) {
+            let [it_value, it_interval] = [first, period].map(|it| it.try_into().expect("seven weeks fit a timespec"));
+            let setting = Itimerspec { it_value, it_interval };
+            rustix::time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &setting).expect("the setting is valid");
+        }
+
+        /// This fails only while the runtime shuts down.
+        pub async fn ring(&self) -> io::Result<()> {
+            self.0.async_io(Interest::READABLE, |timer| Ok(rustix::io::read(timer, &mut [0; 8])?)).await.map(drop)
+        }
+    }
 
     impl Alarm for TimerFd {
         fn sleep(&mut self, duration: Duration) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
-            // Whole milliseconds, so that a fast link sends several datagrams at each wake-up. Zero would disarm the timer.
+            // Whole milliseconds, so that a fast link sends several datagrams at each wake-up.
             let millis = u32::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u32::MAX).max(1);
-            let it_value = Duration::from_millis(millis.into()).try_into().expect("seven weeks fit a timespec");
-            let setting = Itimerspec { it_value, it_interval: Timespec::default() };
-            rustix::time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &setting).expect("the setting is valid");
-            Box::pin(async {
-                // This fails only while the runtime shuts down.
-                _ = self.0.async_io(Interest::READABLE, |timer| Ok(rustix::io::read(timer, &mut [0; 8])?)).await;
-            })
+            self.set(Duration::from_millis(millis.into()), Duration::ZERO);
+            Box::pin(async { _ = self.ring().await })
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::Route;
-use crate::liveness::LONGEST_SILENCE;
+use crate::liveness::{LONGEST_SILENCE, Pace};
 
 /// A first byte that no QUIC packet, probe or pass has.
 pub(crate) const KNOCK: [u8; 1] = [0x05];
@@ -46,11 +46,11 @@ impl Knocks {
     }
 
     /// Where to knock now.
-    pub(crate) fn next(&mut self, now: Instant) -> Option<Route> {
+    pub(crate) fn next(&mut self, now: Instant, pace: Pace) -> Option<Route> {
         if self.next_round.is_some_and(|at| at <= now) {
             self.callers.retain(|_, until| now < *until);
             self.this_round = self.callers().collect();
-            self.next_round = if self.callers.is_empty() { None } else { Some(now + GAP) };
+            self.next_round = if self.callers.is_empty() { None } else { Some(pace.next_beat(now, GAP)) };
         }
         self.this_round.pop()
     }

@@ -22,6 +22,11 @@ impl Lateness {
         self.due_at = duration.filter(|it| !it.is_zero()).map(|it| Instant::now() + it);
     }
 
+    /// The task's own thread has spent so long on other work.
+    pub(crate) fn excuse(&mut self, work: Duration) {
+        self.due_at = self.due_at.map(|at| at + work);
+    }
+
     /// It runs again. Says whether it is late, as it has been for a while.
     pub(crate) fn wake(&mut self) -> bool {
         let late = self.due_at.and_then(|at| Instant::now().checked_duration_since(at));
@@ -43,5 +48,20 @@ mod tests {
         let mut lateness = Lateness::default();
         assert!([1, 60_000, 1, 1, 1, 1].into_iter().all(|millis| !lateness.note(Duration::from_millis(millis))));
         assert!([300; 3].into_iter().any(|millis| lateness.note(Duration::from_millis(millis))));
+    }
+
+    #[test]
+    fn timers_that_slow_syncs_make_late_are_no_overload() {
+        for is_excused in [false, true] {
+            let (mut lateness, sync) = (Lateness::default(), Duration::from_secs(60));
+            let is_overloaded = (0..3).any(|_| {
+                lateness.due_at = Instant::now().checked_sub(Duration::from_secs(1));
+                if is_excused {
+                    lateness.excuse(sync);
+                }
+                lateness.wake()
+            });
+            assert_eq!(is_overloaded, !is_excused);
+        }
     }
 }

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 /// The dialler pings after this much silence. It bounds how long an idle link takes to notice a restarted peer.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// On a link that answers within this long, a wake-up costs more than a ping's bytes. Over a satellite it does not.
+pub(crate) const NEAR: Duration = Duration::from_millis(280);
 /// Once an answer is overdue, both ends ping this often: enough tries that heavy loss does not look like death.
 const PING_GAP: Duration = Duration::from_millis(200);
 /// How long that goes on.
@@ -23,22 +25,27 @@ const LONGEST_REST: Duration = Duration::from_secs(35);
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(40);
 
 /// One end's pace, for all its links.
+///
+/// Work that repeats is done on a *beat*, a whole number of its periods after `since`. So links and dials share a wake-up of the
+/// processor and the radio, which costs more than their datagrams do.
 #[derive(Clone, Copy, Default)]
-pub(crate) enum Pace {
-    #[default]
-    Awake,
-    Resting {
-        since: Instant,
-    },
+pub(crate) struct Pace {
+    pub(crate) is_resting: bool,
+    /// None until the hub has been told the time.
+    pub(crate) since: Option<Instant>,
 }
 
 impl Pace {
-    /// The first moment from `earliest` on at which work that repeats with this period is done. At rest, links and dials
-    /// share those moments, and so share a wake-up of the processor and the radio.
-    pub(crate) fn align(self, earliest: Instant, period: Duration) -> Instant {
-        let Self::Resting { since } = self else { return earliest };
+    /// The first beat from `earliest` on.
+    pub(crate) fn beat_from(self, earliest: Instant, period: Duration) -> Instant {
+        let since = self.since.unwrap_or(earliest);
         let periods = earliest.saturating_duration_since(since).as_nanos().div_ceil(period.as_nanos());
         since + period * periods as u32
+    }
+
+    /// The next beat, which is at most one period away.
+    pub(crate) fn next_beat(self, now: Instant, period: Duration) -> Instant {
+        self.beat_from(now + Duration::from_nanos(1), period)
     }
 }
 
@@ -60,11 +67,13 @@ impl Liveness {
     pub(crate) fn heard(&mut self, now: Instant, pace: Pace) {
         let is_answer = self.pinged_at > self.heard_at;
         (self.heard_at, self.is_in_doubt) = (now, false);
-        self.due_at = match pace {
-            Pace::Awake => now + KEEP_ALIVE,
-            Pace::Resting { .. } if self.is_dialler && is_answer => pace.align(now + LATELY, SLOW_PING),
-            Pace::Resting { .. } if self.is_dialler => now + IN_USE,
-            Pace::Resting { .. } => now + LONGEST_REST,
+        let is_near = now < self.pinged_at + NEAR;
+        self.due_at = match (pace.is_resting, self.is_dialler) {
+            (false, true) if is_answer && is_near => pace.next_beat(now, KEEP_ALIVE),
+            (false, _) => now + KEEP_ALIVE,
+            (true, true) if is_answer => pace.beat_from(now + LATELY, SLOW_PING),
+            (true, true) => now + IN_USE,
+            (true, false) => now + LONGEST_REST,
         };
     }
 

@@ -1,11 +1,14 @@
 //! Runs a hub on its transports: one task for datagrams and timers, and one for each name that must be resolved.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use quinn_udp::RecvMeta;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
@@ -19,6 +22,7 @@ use crate::{
 const EVENTS: usize = 16;
 /// Datagrams handled in each direction before other tasks get a turn.
 const BATCH: usize = 32;
+const STANDBY_BATCH: usize = 1024;
 /// The kernel may hand over this much in one read, as a run of datagrams.
 const READ_BYTES: usize = 1 << 16;
 const RESOLVE_GAP: Duration = Duration::from_secs(2);
@@ -42,6 +46,7 @@ struct Shared {
     runtime: Handle,
     wake: Notify,
     stop: Notify,
+    lateness: Mutex<Lateness>,
     was_overloaded: AtomicBool,
     /// Carries nothing, and closes when the socket does.
     running: mpsc::Sender<()>,
@@ -70,6 +75,7 @@ impl Links {
             runtime: Handle::current(),
             wake: Notify::new(),
             stop: Notify::new(),
+            lateness: Mutex::default(),
             was_overloaded: AtomicBool::new(false),
             running,
         }));
@@ -224,6 +230,25 @@ impl Links {
         self.0.running.closed().await;
     }
 
+    /// See [`Lateness::excuse`].
+    pub(crate) fn excuse(&self, work: Duration) {
+        self.lateness().excuse(work);
+    }
+
+    /// Does what the running task would, except that events stay where they are.
+    pub(crate) fn serve_from_other_thread(&self) {
+        let Some(transports) = self.0.transports.upgrade() else { return };
+        let (mut incoming, mut outgoing) = (vec![0; READ_BYTES], Vec::new());
+        _ = (0..STANDBY_BATCH).all(|_| self.receive(&transports, Socket::receive, &mut incoming));
+        self.hub().tick(self.now());
+        _ = (0..STANDBY_BATCH).all(|_| self.transmit(&transports, &mut outgoing));
+        self.0.wake.notify_one();
+    }
+
+    fn lateness(&self) -> MutexGuard<'_, Lateness> {
+        self.0.lateness.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn now(&self) -> Instant {
         self.0.clock.now()
     }
@@ -244,18 +269,21 @@ impl Links {
         events: mpsc::Sender<Event<G::Peer>>,
     ) {
         let (mut incoming, mut outgoing) = (vec![0; READ_BYTES], Vec::new());
-        let mut lateness = Lateness::default();
         loop {
-            if lateness.wake() {
+            if self.lateness().wake() {
                 self.0.was_overloaded.store(true, Ordering::Relaxed);
             }
-            let more_to_read = (0..BATCH).all(|_| self.receive(&transports, &mut incoming));
+            let more_to_read = (0..BATCH).all(|_| self.receive(&transports, Socket::receive_if_ready, &mut incoming));
             self.hub().tick(self.now());
             let owner_is_behind = !self.deliver(&gate, &events);
+            if events.capacity() < EVENTS {
+                // An owner on this thread answers first, so that the acknowledgement goes with its answer.
+                let_other_tasks_run().await;
+            }
             let more_to_send = (0..BATCH).all(|_| self.transmit(&transports, &mut outgoing));
             let now = self.now();
             let idle_for = self.hub().deadline(now).map(|deadline| deadline.saturating_duration_since(now));
-            lateness.sleep(idle_for);
+            self.lateness().sleep(idle_for);
 
             // Waiting on what is always ready would never let another task run. Yielding costs a system call.
             if more_to_read || more_to_send {
@@ -279,9 +307,14 @@ impl Links {
         while self.transmit(&transports, &mut outgoing) {}
     }
 
-    fn receive(&self, transports: &Transports, buffer: &mut [u8]) -> bool {
+    fn receive(
+        &self,
+        transports: &Transports,
+        read: fn(&Socket, &mut [u8]) -> io::Result<RecvMeta>,
+        buffer: &mut [u8],
+    ) -> bool {
         let Some(socket) = &transports.udp else { return false };
-        let Ok(meta) = socket.receive(buffer) else { return false };
+        let Ok(meta) = read(socket, buffer) else { return false };
         // Nobody on the network may pass for a peer of the radio.
         if RadioId::at(meta.addr).is_some() {
             return true;
@@ -337,4 +370,18 @@ impl Links {
             tokio::time::sleep(gap).await;
         }
     }
+}
+
+/// Goes to the back of the runtime's queue. Unlike `yield_now`, this makes no system call.
+async fn let_other_tasks_run() {
+    let mut has_waited = false;
+    std::future::poll_fn(|context| {
+        if has_waited {
+            return Poll::Ready(());
+        }
+        has_waited = true;
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }

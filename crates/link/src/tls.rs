@@ -28,10 +28,13 @@ pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServe
 fn settings(identity: CertifiedKey) -> Result<(rustls::ClientConfig, rustls::ServerConfig), Error> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, which would add a datagram each way")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
+    // A listener takes P-384 if that is offered at all, at many times the cost.
+    let mut offered = (*provider).clone();
+    offered.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
     let verifier = Arc::new(HoldsKey { own: identity.end_entity_cert()?.clone().into_owned() });
     let identity = Arc::new(SingleCertAndKey::from(identity));
 
-    let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
+    let mut client = rustls::ClientConfig::builder_with_provider(Arc::new(offered))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
@@ -183,6 +186,7 @@ mod tests {
             ends[1 - from].process_new_packets()?;
         }
         assert!(ends.iter().all(|end| !end.is_handshaking()));
+        assert_eq!(ends[0].negotiated_key_exchange_group().map(|group| group.name()), Some(rustls::NamedGroup::X25519));
         Ok(())
     }
 

@@ -54,6 +54,14 @@ impl RadioId {
 }
 
 impl Transports {
+    /// Hands the socket over to the tokio runtime in which this is called.
+    pub fn move_to_this_runtime(mut self) -> io::Result<Self> {
+        if let Some(socket) = self.udp {
+            self.udp = Some(Socket { udp: UdpSocket::from_std(socket.udp.into_std()?)?, ..socket });
+        }
+        Ok(self)
+    }
+
     /// The address by which the hub knows a peer, if a transport can reach it.
     pub(crate) fn reach(&self, peer: PeerAddress) -> Option<SocketAddr> {
         match peer {
@@ -113,10 +121,14 @@ impl Socket {
         Ok(Self { address: udp.local_addr()?, udp: UdpSocket::from_std(udp)?, state })
     }
 
+    /// Makes no system call unless the runtime has seen that something has come.
+    pub(crate) fn receive_if_ready(&self, buffer: &mut [u8]) -> io::Result<RecvMeta> {
+        self.udp.try_io(Interest::READABLE, || self.receive(buffer))
+    }
+
     pub(crate) fn receive(&self, buffer: &mut [u8]) -> io::Result<RecvMeta> {
         let mut meta = [RecvMeta::default()];
-        let read = || self.state.recv((&self.udp).into(), &mut [IoSliceMut::new(buffer)], &mut meta);
-        self.udp.try_io(Interest::READABLE, read)?;
+        self.state.recv((&self.udp).into(), &mut [IoSliceMut::new(buffer)], &mut meta)?;
         Ok(meta[0])
     }
 

@@ -156,7 +156,8 @@ impl Recovered {
         Ok(())
     }
 
-    /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
+    /// Starts the device's thread and its links. Call it inside a tokio runtime, on which a full node's links then run.
+    /// A light wallet's need it only while its disk is slow.
     pub fn start(mut self, transports: Transports) -> Result<Running, StartError> {
         if !self.has_guard {
             guard_folder::open_default(&mut self.device, &self.config)?;
@@ -172,10 +173,16 @@ impl Recovered {
         let (returning, look_ups) = Returning::new();
         let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
         let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
-        let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
+        let thread = driver::DeviceThread::start()?;
+        let (links, events) = if driver::shares_thread(&device) {
+            let _inside = thread.enter();
+            Links::start_on(transports.move_to_this_runtime()?, clock.clone(), gate)?
+        } else {
+            Links::start_on(transports, clock.clone(), gate)?
+        };
         let callers = driver::Callers::recall(callers_file, &data, &links);
         let dates = driver::CheckpointDates::open(&data);
-        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone(), callers, dates)?;
+        let (handle, thread) = driver::spawn(thread, device, links.clone(), events, clock.clone(), callers, dates)?;
         tokio::spawn(look_ups.run(handle.clone()));
         Ok(Running {
             phone: Phone::new(handle, clock, limit, pin, owner),

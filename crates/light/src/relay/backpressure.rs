@@ -20,11 +20,19 @@ const LARGE_CROWD: usize = 128;
 
 impl Relay {
     /// Whether a crowd of queries wait their turn here.
-    pub fn is_congested(&self, clock: &Clock, mut routers: Routers) -> bool {
+    pub fn is_congested(&mut self, clock: &Clock, routers: Routers) -> bool {
         if self.open.len() < CROWD {
             return false;
         }
         clock.wake_after(Timer::QueryTimeout);
+        // A search reads every open query, so it is not made for each message.
+        if clock.now() >= self.crowd.1 {
+            self.crowd = (self.has_crowd(clock, routers), clock.now() + Timer::Retry.period());
+        }
+        self.crowd.0
+    }
+
+    fn has_crowd(&self, clock: &Clock, mut routers: Routers) -> bool {
         let (mut slow, mut in_queues) = (BTreeSet::new(), BTreeSet::new());
         for flow in self.open.keys().map(|label| &self.flows[label]) {
             let Some(unanswered) = flow.unanswered() else { continue };

@@ -1,4 +1,5 @@
-//! Runs a device as a process. The device has a thread to itself; links and HTTP share another.
+//! Runs a device as a process. The device has one thread and HTTP another. A light wallet's links run on the first, and a full
+//! node's on the second.
 
 mod nearby;
 
@@ -83,7 +84,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Recovers the device and opens the sockets. Nothing is heard or answered before [`Node::run`].
+    /// Recovers the device and opens the sockets. No client is answered before [`Node::run`].
     pub fn start(config: &Options) -> Result<Self, Error> {
         Self::start_if(config, |_| Ok(()))
     }

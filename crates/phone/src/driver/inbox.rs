@@ -38,6 +38,11 @@ impl Inbox {
         inbox
     }
 
+    /// For a device that is never patient.
+    pub fn unsorted(events: Events<PublicKey>) -> Self {
+        Self { events, bell: Arc::default() }
+    }
+
     /// Waits for an event. With `is_patient`, only for one that cannot wait, and then gives those before it first.
     pub async fn next(&mut self, is_patient: bool) -> Option<Event<PublicKey>> {
         if !is_patient {

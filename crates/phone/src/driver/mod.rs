@@ -1,4 +1,6 @@
 //! The device's thread: sleep until something is due, take a batch of events, flush once, then act.
+//!
+//! A light wallet's links run on this thread too, so that a message wakes only one. A full node's batches are too long for that.
 
 mod callers;
 mod checkpoint_dates;
@@ -6,6 +8,7 @@ mod fair_queue;
 mod inbox;
 mod rest;
 mod tally;
+mod thread;
 mod watchers;
 
 use std::io;
@@ -16,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_device::{Action, Device, Lane, Message};
 use kestrel_lattice::{BlockId, PublicKey};
-use kestrel_link::{Clock, Event, Events, LinkId, Links};
+use kestrel_link::{Clock, Event, Events, LinkId, Links, Standby};
 use kestrel_store::Folder;
 use kestrel_sync::Peer;
 use kestrel_sync::session::{Finished, Job};
@@ -28,6 +31,7 @@ use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
 use self::rest::Rest;
 use self::tally::Tally;
+pub use self::thread::DeviceThread;
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
@@ -152,7 +156,13 @@ fn call<T: Send + 'static>(
     (call, answer)
 }
 
+/// Whether the device's links are to run on its own thread.
+pub fn shares_thread(device: &Device<Folder>) -> bool {
+    device.lattice_if_full().is_none()
+}
+
 pub fn spawn(
+    thread: DeviceThread,
     mut device: Device<Folder>,
     links: Links,
     events: Events<PublicKey>,
@@ -170,7 +180,11 @@ pub fn spawn(
         dates: Arc::new(Mutex::new(dates)),
     };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
-    let inbox = Inbox::start(events);
+    let (inbox, standby) = if shares_thread(&device) {
+        (Inbox::unsorted(events), Some(Standby::start(links.clone())?))
+    } else {
+        (Inbox::start(events), None)
+    };
     device.await_callers(callers.known_at());
     let driver = Driver {
         device,
@@ -178,7 +192,7 @@ pub fn spawn(
         callers,
         dates: handle.dates.clone(),
         tally: Tally::default(),
-        links,
+        links: links.clone(),
         inbox,
         queue: FairQueue::new(),
         calls: incoming,
@@ -188,9 +202,11 @@ pub fn spawn(
         started: clock.now(),
         clock,
     };
-    let thread = std::thread::Builder::new()
-        .name("device".into())
-        .spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(driver.run()))?;
+    let thread = thread.run(async move {
+        let result = driver.run(standby).await;
+        links.shutdown().await;
+        result
+    });
     Ok((handle, thread))
 }
 
@@ -220,7 +236,7 @@ enum Woken {
 }
 
 impl Driver {
-    async fn run(mut self) -> io::Result<()> {
+    async fn run(mut self, standby: Option<Standby>) -> io::Result<()> {
         let mut alarm = self.clock.alarm()?;
         // The device bounds how many jobs are out.
         let (finish, mut finished) = mpsc::unbounded_channel();
@@ -240,50 +256,61 @@ impl Driver {
                 () = std::future::ready(()), if self.queue.has_one(now) => Woken::Timer,
                 () = alarm.sleep_for(sleep) => Woken::Timer,
             };
-            self.device.set_time(self.uptime());
-            self.device.set_minute(minute_of(&*self.clock));
-            let (mut replies, is_only_call) = (Vec::new(), matches!(woken, Woken::Call(_)));
-            match woken {
-                Woken::Job(finished) => self.device.finish(finished),
-                Woken::Call(call) => replies.push(call(&mut self.device)),
-                Woken::Link(event) => self.hear(event),
-                Woken::Timer => {}
+            match &standby {
+                Some(standby) => standby.during(|| self.run_batch(woken, &finish))?,
+                None => self.run_batch(woken, &finish)?,
             }
-            let began = Stopwatch::start();
-            while began.elapsed() < BATCH {
-                self.inbox.take().into_iter().for_each(|event| self.hear(event));
-                let call = self.calls.try_recv().ok();
-                if call.is_none() && !self.queue.has_one(self.uptime()) {
-                    break;
-                }
-                replies.extend(call.map(|call| call(&mut self.device)));
-                self.take_turn();
-            }
-            if !replies.is_empty() {
-                self.device.keep_final();
-            }
-            self.callers.poll(self.uptime(), &self.links);
-            self.rest.poll(self.uptime(), &self.device, &self.links);
-            if let Some(at) = self.links.waking_at() {
-                self.device.note_waking(at - self.started);
-            }
-            if self.links.take_overload() {
-                self.device.note_overload();
-            }
-            // A call that only reads leaves the device with nothing to do.
-            let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
-            let actions = self.device.flush(self.uptime())?;
-            locked(&self.dates).poll(&self.device, minute_of(&*self.clock));
-            self.act(&actions);
-            replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
-            if has_news {
-                self.watchers.ring(&self.device);
-            }
-            for job in self.device.take_jobs() {
-                let finish = finish.clone();
-                std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;
+            if standby.is_some() && (self.queue.has_one(self.uptime()) || !self.calls.is_empty()) {
+                tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn run_batch(&mut self, woken: Woken, finish: &mpsc::UnboundedSender<Finished>) -> io::Result<()> {
+        self.device.set_time(self.uptime());
+        self.device.set_minute(minute_of(&*self.clock));
+        let (mut replies, is_only_call) = (Vec::new(), matches!(woken, Woken::Call(_)));
+        match woken {
+            Woken::Job(finished) => self.device.finish(finished),
+            Woken::Call(call) => replies.push(call(&mut self.device)),
+            Woken::Link(event) => self.hear(event),
+            Woken::Timer => {}
+        }
+        let began = Stopwatch::start();
+        while began.elapsed() < BATCH {
+            self.inbox.take().into_iter().for_each(|event| self.hear(event));
+            let call = self.calls.try_recv().ok();
+            if call.is_none() && !self.queue.has_one(self.uptime()) {
+                break;
+            }
+            replies.extend(call.map(|call| call(&mut self.device)));
+            self.take_turn();
+        }
+        if !replies.is_empty() {
+            self.device.keep_final();
+        }
+        self.callers.poll(self.uptime(), &self.links);
+        self.rest.poll(self.uptime(), &self.device, &self.links);
+        if let Some(at) = self.links.waking_at() {
+            self.device.note_waking(at - self.started);
+        }
+        if self.links.take_overload() {
+            self.device.note_overload();
+        }
+        // A call that only reads leaves the device with nothing to do.
+        let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
+        let actions = self.device.flush(self.uptime())?;
+        locked(&self.dates).poll(&self.device, minute_of(&*self.clock));
+        self.act(&actions);
+        replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
+        if has_news {
+            self.watchers.ring(&self.device);
+        }
+        for job in self.device.take_jobs() {
+            let finish = finish.clone();
+            std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;
+        }
+        Ok(())
     }
 
     fn uptime(&self) -> Duration {

@@ -1,6 +1,8 @@
 //! What two nodes have in common once both count a checkpoint: all that it and those before it anchor.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref};
 
@@ -18,7 +20,12 @@ pub(super) struct Past<'a, S> {
     number: u64,
     /// How many blocks of each account the later checkpoints anchor.
     later: BTreeMap<Acct, u32>,
+    /// The buckets that have been read, by their bits and start. A writer needs each twice, and a stall's often.
+    buckets: RefCell<BTreeMap<(u32, u64), Option<Bucket>>>,
 }
+
+/// Accounts in order of address, each with how busy it has been.
+type Bucket = Rc<Vec<(Acct, u32)>>;
 
 /// A send, and its payee.
 pub(super) type Payment = (BlockId, Address);
@@ -30,7 +37,7 @@ impl<'a, S: BlockStore> Past<'a, S> {
         for at in lattice.anchored_since(number)? {
             *later.entry(lattice.fields(at).account).or_default() += 1;
         }
-        Some(Self { lattice, number, later })
+        Some(Self { lattice, number, later, buckets: RefCell::default() })
     }
 
     pub fn height(&self, account: Acct) -> u32 {
@@ -42,13 +49,30 @@ impl<'a, S: BlockStore> Past<'a, S> {
         Some(self.lattice.id(self.lattice.winner(account, self.height(account).checked_sub(1)?)?))
     }
 
-    /// The accounts whose addresses start with these bits, in order, each with how busy it has been.
-    pub fn bucket(&self, bits: u32, start: u64) -> Option<Vec<(Acct, u32)>> {
+    /// The accounts whose addresses start with these bits.
+    pub fn bucket(&self, bits: u32, start: u64) -> Option<Bucket> {
+        self.buckets.borrow_mut().entry((bits, start)).or_insert_with(|| self.read_bucket(bits, start)).clone()
+    }
+
+    fn read_bucket(&self, bits: u32, start: u64) -> Option<Bucket> {
         let first = start.checked_shl(u64::BITS - bits).unwrap_or(0);
-        let accounts = self.lattice.accounts_in(first..=first | u64::MAX >> bits);
-        let weighed = accounts.map(|(_, account)| (account, self.height(account).min(MOST_WEIGHT)));
-        let bucket = Vec::from_iter(weighed.filter(|(_, weight)| *weight > 0).take(LARGEST_BUCKET + 1));
-        if bucket.is_empty() || bucket.len() > LARGEST_BUCKET { None } else { Some(bucket) }
+        let mut accounts = self.lattice.accounts_in(first..=first | u64::MAX >> bits);
+        let mut bucket = Vec::new();
+        while bucket.len() <= LARGEST_BUCKET {
+            let mut part = Vec::from_iter(accounts.by_ref().take(LARGEST_BUCKET).map(|(_, account)| (account, 0)));
+            if part.is_empty() {
+                return if bucket.is_empty() { None } else { Some(Rc::new(bucket)) };
+            }
+            // Each of these reads misses the processor's cache. In a loop of their own, the misses overlap.
+            for (account, weight) in &mut part {
+                *weight = self.lattice.anchored(*account);
+            }
+            for (account, weight) in &mut part {
+                *weight = (*weight - self.later.get(account).unwrap_or(&0)).min(MOST_WEIGHT);
+            }
+            bucket.extend(part.into_iter().filter(|(_, weight)| *weight > 0));
+        }
+        None
     }
 
     /// The block at this place, if it is a send.

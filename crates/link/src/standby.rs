@@ -1,0 +1,104 @@
+//! Keeping the links alive while their thread is held up.
+//!
+//! An owner that runs on its links' thread saves two wake-ups for each message. But its disk may take seconds to sync, and a
+//! peer gives a link up after ten. So while the owner is at work a timer runs, and if that rings, a task on another thread
+//! acknowledges, pings and sends until the owner is done. It wakes nobody otherwise.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+
+use crate::Links;
+
+/// The other thread takes over after so long. A peer expects an acknowledgement to be delayed by about as much.
+const TAKE_OVER: Duration = Duration::from_millis(150);
+/// It then serves the links this often.
+const PERIOD: Duration = Duration::from_millis(20);
+
+/// Serves some links whenever their owner has held up their thread.
+pub struct Standby {
+    links: Links,
+    timer: Arc<system::Timer>,
+    task: JoinHandle<()>,
+}
+
+impl Standby {
+    /// Must be called inside a tokio runtime that has another thread than the links'.
+    pub fn start(links: Links) -> io::Result<Self> {
+        let timer = Arc::new(system::Timer::new()?);
+        let (served, rung) = (links.clone(), timer.clone());
+        let task = tokio::spawn(async move {
+            while rung.ring().await.is_ok() {
+                served.serve_from_other_thread();
+            }
+        });
+        Ok(Self { links, timer, task })
+    }
+
+    /// Runs work that may block the links' thread. Its time does not count as a shortage of processor time.
+    #[expect(clippy::disallowed_methods, reason = "a sleeping phone does no work")]
+    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+        let began = std::time::Instant::now();
+        self.timer.set(true);
+        let result = work();
+        self.timer.set(false);
+        self.links.excuse(began.elapsed());
+        result
+    }
+}
+
+impl Drop for Standby {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod system {
+    use super::*;
+    use crate::clock::TimerFd;
+
+    pub struct Timer(TimerFd);
+
+    impl Timer {
+        pub fn new() -> io::Result<Self> {
+            TimerFd::new().map(Self)
+        }
+
+        pub fn set(&self, is_running: bool) {
+            self.0.set(if is_running { TAKE_OVER } else { Duration::ZERO }, PERIOD);
+        }
+
+        pub async fn ring(&self) -> io::Result<()> {
+            self.0.ring().await
+        }
+    }
+}
+
+/// These systems have no timer that one thread can set for another without waking it.
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+mod system {
+    use tokio::sync::watch;
+
+    use super::*;
+
+    pub struct Timer(watch::Sender<bool>);
+
+    impl Timer {
+        pub fn new() -> io::Result<Self> {
+            Ok(Self(watch::Sender::new(false)))
+        }
+
+        pub fn set(&self, is_running: bool) {
+            self.0.send_replace(is_running);
+        }
+
+        #[expect(clippy::disallowed_methods, reason = "a sleeping phone does no work")]
+        pub async fn ring(&self) -> io::Result<()> {
+            tokio::time::sleep(if *self.0.borrow() { PERIOD } else { TAKE_OVER }).await;
+            self.0.subscribe().wait_for(|is_running| *is_running).await.map(drop).map_err(io::Error::other)
+        }
+    }
+}
