@@ -108,16 +108,16 @@ impl Liveness {
         self.pinged_at = now;
     }
 
-    /// `answer` is how long one usually takes.
-    pub(crate) fn ping_at(&self, answer: Duration) -> Instant {
+    /// `answer` is how long one usually takes. See [`Pacer::slowness`](crate::pacer::Pacer::slowness).
+    pub(crate) fn ping_at(&self, answer: Duration, slowness: Duration) -> Instant {
         if self.is_dialler && self.pinged_at < self.due_at {
             return self.due_at;
         }
-        (self.due_at + answer.min(KEEP_ALIVE)).max(self.pinged_at + PING_GAP)
+        (self.due_at + answer.min(KEEP_ALIVE)).max(self.pinged_at + PING_GAP + slowness / 4)
     }
 
     /// It counts from when a ping was due, so a process that has slept through that gives up as it wakes.
-    pub(crate) fn dead_at(&self) -> Instant {
-        self.due_at + PATIENCE
+    pub(crate) fn dead_at(&self, slowness: Duration) -> Instant {
+        self.due_at + PATIENCE + 4 * slowness
     }
 }

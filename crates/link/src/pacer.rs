@@ -10,12 +10,18 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::delayed_ack;
 use crate::report::{self, Report};
+use crate::{DATAGRAM, delayed_ack};
 
 const FULL: f64 = 1500.0;
 const SLOWEST: f64 = 500.0;
 const FASTEST: f64 = 2e9;
+/// A handshake's round trip has a full datagram each way. If it takes this long, the link may be slower than [`SLOWEST`],
+const SLOW_HANDSHAKE: f64 = 3.0;
+/// down to this, unless it turns out to be quick.
+const SLOWEST_RADIO: f64 = 200.0;
+/// A full datagram takes at most so long on the links that every fixed time here is meant for.
+const USUAL_DATAGRAM: f64 = 1.0;
 
 /// The first guess at the rate, in full datagrams a round trip.
 const FIRST_FLIGHT: f64 = 6.0;
@@ -61,6 +67,7 @@ struct Span {
 pub(crate) struct Pacer {
     epoch: Instant,
     rate: f64,
+    slowest: f64,
     /// How many seconds of measurement stand behind `rate`.
     evidence: f64,
     round_trip: f64,
@@ -83,9 +90,15 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub(crate) fn new(now: Instant, round_trip: Duration) -> Self {
         let round_trip = round_trip.as_secs_f64().max(1e-4);
+        let (first_bytes, slowest) = if round_trip < SLOW_HANDSHAKE {
+            (FIRST_FLIGHT * FULL, SLOWEST)
+        } else {
+            (2.0 * DATAGRAM as f64, SLOWEST_RADIO)
+        };
         Self {
             epoch: now,
-            rate: (FIRST_FLIGHT * FULL / round_trip).max(SLOWEST),
+            rate: (first_bytes / round_trip).max(slowest),
+            slowest,
             evidence: 0.0,
             round_trip,
             loss: 0.0,
@@ -103,6 +116,12 @@ impl Pacer {
 
     pub(crate) fn rate(&self) -> u64 {
         self.rate as u64
+    }
+
+    /// How much longer a full datagram takes than on any usual link. It is zero unless the handshake was slow too.
+    pub(crate) fn slowness(&self) -> Duration {
+        let seconds = if self.slowest < SLOWEST { DATAGRAM as f64 / self.rate - USUAL_DATAGRAM } else { 0.0 };
+        Duration::from_secs_f64(seconds.max(0.0))
     }
 
     /// The most bytes that can be on their way while all is well.
@@ -167,7 +186,8 @@ impl Pacer {
         self.unreported.drain(..=index);
         self.unreported_bytes -= sent;
         self.previous = Some((report, arrived));
-        self.empty_at = self.replay(arrived - self.floor.at(self.rate), ..).min(now + LONGEST_PAUSE);
+        let longest_pause = LONGEST_PAUSE + self.slowness().as_secs_f64();
+        self.empty_at = self.replay(arrived - self.floor.at(self.rate), ..).min(now + longest_pause);
     }
 
     fn learn(&mut self, span: &Span) {
@@ -203,7 +223,10 @@ impl Pacer {
             self.evidence = (self.evidence + busy).min(memory);
             self.slack_since = None;
         }
-        self.rate = self.rate.clamp(SLOWEST, FASTEST);
+        self.rate = self.rate.clamp(self.slowest, FASTEST);
+        if self.rate >= 2.0 * DATAGRAM as f64 / USUAL_DATAGRAM {
+            self.slowest = SLOWEST;
+        }
     }
 
     /// When the queue is empty again, if it is done with all earlier datagrams at `start`.

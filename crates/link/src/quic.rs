@@ -19,7 +19,7 @@ pub(crate) const ACK_DELAY: Duration = Duration::from_millis(150);
 const METERED_ACK_DELAY: Duration = Duration::from_millis(700);
 
 /// Long, so that QUIC leaves a lost handshake to `Flight`. The first measurement replaces it.
-const FIRST_ROUND_TRIP: Duration = Duration::from_secs(2);
+const FIRST_ROUND_TRIP: Duration = Duration::from_secs(15);
 
 /// How far a lane may run ahead of its reader. This bounds what a peer can make us hold.
 const LANE_WINDOW: u32 = 1 << 20;

@@ -5,4 +5,5 @@ mod pacing;
 mod resting;
 mod rig;
 mod simulated;
+mod slow;
 mod sockets;

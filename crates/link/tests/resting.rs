@@ -155,3 +155,23 @@ fn a_restarted_listener_is_found_within_5_s_only_if_it_knocks() {
     assert!(PHASES.iter().all(|phase| is_found(*phase, true)));
     assert!(!is_found(3.0, false));
 }
+
+#[test]
+fn an_end_that_is_awake_pings_all_its_idle_links_at_one_wake_up() {
+    let mut rig = Rig::connected(Profile { delay: 0.02, ..CLEAN }, 0);
+    for _ in 0..5 {
+        rig.run(0.7);
+        let now = rig.clock(0);
+        let dial = rig.sides[0].hub.dial(now);
+        rig.sides[0].hub.resolved(dial, vec![route_to(1).remote]);
+    }
+    rig.run(120.0);
+    assert_eq!(rig.sides[0].ups, 6);
+    let mut busy_tenths = [0; 2];
+    for _ in 0..200 {
+        let before = rig.ways.each_ref().map(|way| way.carried);
+        rig.run(0.1);
+        (0..2).for_each(|side| busy_tenths[side] += usize::from(rig.ways[side].carried > before[side]));
+    }
+    assert!(busy_tenths.iter().all(|tenths| (10..=20).contains(tenths)), "{busy_tenths:?}");
+}

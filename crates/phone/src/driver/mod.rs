@@ -38,7 +38,8 @@ use crate::calls::pay::minute_of;
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
-/// A batch ends after this long, so that a busy link cannot keep a client waiting.
+/// A batch ends after this long, so that a busy link cannot keep a client waiting. If the last flush took longer, so may the batch.
+/// Otherwise a slow disk would be synced again for every few calls of a burst.
 const BATCH: Duration = Duration::from_millis(10);
 /// After this long with no witness, the client is told that its payment is not saved yet.
 const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
@@ -199,6 +200,7 @@ pub fn spawn(
         saved,
         stop,
         watchers: handle.watchers.clone(),
+        last_flush_took: Duration::ZERO,
         started: clock.now(),
         clock,
     };
@@ -223,6 +225,7 @@ struct Driver {
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
     watchers: Watchers,
+    last_flush_took: Duration,
     started: Instant,
     clock: Arc<dyn Clock>,
 }
@@ -277,7 +280,7 @@ impl Driver {
             Woken::Timer => {}
         }
         let began = Stopwatch::start();
-        while began.elapsed() < BATCH {
+        while began.elapsed() < BATCH.max(self.last_flush_took) {
             self.inbox.take().into_iter().for_each(|event| self.hear(event));
             let call = self.calls.try_recv().ok();
             if call.is_none() && !self.queue.has_one(self.uptime()) {
@@ -286,6 +289,7 @@ impl Driver {
             replies.extend(call.map(|call| call(&mut self.device)));
             self.take_turn();
         }
+        let flush_began = Stopwatch::start();
         if !replies.is_empty() {
             self.device.keep_final();
         }
@@ -300,6 +304,7 @@ impl Driver {
         // A call that only reads leaves the device with nothing to do.
         let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
         let actions = self.device.flush(self.uptime())?;
+        self.last_flush_took = flush_began.elapsed();
         locked(&self.dates).poll(&self.device, minute_of(&*self.clock));
         self.act(&actions);
         replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
