@@ -123,6 +123,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak: fewer wake-ups, and far news only towards the ledger. |
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |
 | | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
+| | [wake-ups](wake-ups.md) | A light wallet runs on one thread, and passes messages on without its owner. |
+| | [slow-radios](slow-radios.md) | A probe tells a lost handshake from a slow one. |
 | | [thin-uplink](thin-uplink.md) | The ledger pushes small deltas, several checkpoints at a time. |
 | **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |
 | | [provenance](provenance.md) | "Hand it over" asks what a payment would move without the known cheats. |

@@ -45,7 +45,7 @@ def slow_sync_ends_a_light_wallets_links(binary: Path, trigger: bool) -> tuple[b
 
 @case
 def burst_of_orders_on_a_slow_disk_gets_no_answer(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """Each sync takes 0.6 s, and 250 orders come at once. P21 allows a silence of 30 s, which is how long a call waits."""
+    """Each sync takes 0.6 s, and 250 orders come at once. Each waits for 30 s, as P21 allows."""
     with running(binary, "a-G s-a") as mesh, ThreadPoolExecutor(250) as pool:
         payer, stall = mesh["a s"]
         delay = restart_on_slow_disk(mesh, payer)

@@ -1,0 +1,38 @@
+# Starting a link on a slow radio
+
+## The problem
+Behind a road of 300 B/s that lost nothing, a payment was not final after 300 s, though the road carried 170 KB. A full datagram takes 4 s there, and every timer of the handshake assumed a fraction of one.
+- The dialler repeated its flight after 0.9 s, 1.1 s, 1.3 s and so on, and each copy took the link for 4 s. QUIC added two more after 6 s.
+- The pacer began at three times the link's rate, and never went under 500 B/s.
+- Five pings a second took the whole link, and a silence of two datagrams ended it.
+
+## The choice
+**A probe tells a lost flight from a slow one.** The dialler sends nine-byte probes after its flight, at growing gaps. They cannot overtake it. So it repeats the flight only when one is answered and the flight is not.
+That needs no estimate of the rate, and the separate timeout for Bluetooth is gone. A handshake lasts while probes are answered, for up to 40 s.
+
+If the handshake's round trip takes over 3 s, the pacer starts at the rate that this implies, and pings and the patience for silence scale with a datagram's time. Quicker links keep their limits.
+
+Seconds until ten messages of 200 bytes have crossed each way, in simulated time with a delay of 0.2 s: the median and the worst of 20 seeds.
+
+| B/s | Loss | Buffer | Before | After |
+|---|---|---|---|---|
+| 200 | 0 | 1 s | | never |
+| 250 | 0 | 1 s | never | 26, 26 |
+| 300 | 0 | 1 s | 30, 30 | 22, 22 |
+| 300 | 0 | 10 s | never | 22, 22 |
+| 300 | 5% | 1 s | 34, 195 | 22, 28 |
+| 300 | 20% | 10 s | never | 32, 60 |
+| 600 | 10% | 10 s | 112, 201 | 12, 22 |
+| 1,000 | 20% | 1 s | 16, 38 | **18**, 26 |
+| 2,000 | 0 | 1 s | 5.7, 5.7 | 4.2, 4.2 |
+| 2,000 | 20% | 1 s | 7.6, 14 | 5.4, **22** |
+| 20,000 | 20% | 1 s | 2.8, 8.3 | **3.1**, 6.7 |
+
+The floor at 300 B/s is 20 s: three flights of 4.1 s, the messages' 7 s, and the delays.
+
+## What it costs, and what failed
+- Under heavy loss a probe can be lost too. At 20 KB/s and 30% loss a link now takes 3.2 s to come up, and took 2.3 (means of ten).
+- The first version took QUIC's first round trip for the link's. That includes every lost flight, so one quick link in ten at 30% loss was taken for a slow one, and carried almost nothing. It is now timed from the last repeat.
+- With a limit of 10 s for the whole handshake, one loss at 300 B/s made every later try fail too, since each queued behind the last.
+
+**Tests.** `link/tests/slow.rs`, and the two slow roads in `regressions/slow_hardware.py`.
