@@ -84,7 +84,7 @@ impl<D: Disk> Device<D> {
     /// Whether there is nothing to do but to pass messages on.
     pub(crate) fn has_only_transit(&self, now: Duration) -> bool {
         let is_due = self.next_timer().is_some_and(|at| at <= now);
-        let has_more = self.sleep.has_news || is_due || !self.cx.actions.is_empty() || !self.cx.is_sound();
+        let has_more = self.sleep.has_news || is_due || !self.cx.is_sound();
         self.sleep.has_transit && !has_more
     }
 

@@ -8,12 +8,20 @@ use kestrel_light::Message as Light;
 use kestrel_light::circuit::Cell;
 use kestrel_store::Disk;
 
-use crate::{Action, Device, Message};
+use crate::{Action, Device, Message, NoteMessage};
 
 impl<D: Disk> Device<D> {
     /// Whether this is a light wallet, and the message is no concern of its owner's.
     pub(crate) fn is_in_transit(&self, message: &Message) -> bool {
-        let (Some(_), Message::Light(message)) = (self.role.light(), message) else { return false };
+        match message {
+            _ if self.role.light().is_none() || self.uses_mesh() => false,
+            Message::Light(message) => self.is_relayed(message),
+            Message::Note(NoteMessage::Relayed(tag, step)) => self.notes.is_relayed(*tag, step),
+            _ => false,
+        }
+    }
+
+    fn is_relayed(&self, message: &Light) -> bool {
         match message {
             Light::Circuit(_, Cell::Data(_) | Cell::Credit(..)) | Light::Query { .. } | Light::Cancel(_) => true,
             Light::Closed(label) => self.cx.relay.is_only_relayed(*label),

@@ -143,6 +143,14 @@ impl<F: File> Notes<F> {
         }
     }
 
+    /// Whether hearing this step can only pass it on.
+    pub fn is_relayed(&self, tag: NoteTag, step: &NoteStep) -> bool {
+        match step {
+            NoteStep::Search { payee, .. } => *payee != self.owner,
+            _ => self.outgoing.is_empty() && !self.is_enquiry(tag) && self.relayed.has_path(tag),
+        }
+    }
+
     pub fn hear<D>(&mut self, cx: &mut Context<D>, network: &Network, peer: Peer, message: NoteMessage) {
         let budgets = match &message {
             NoteMessage::Relayed(_, NoteStep::Search { payee, .. }) if *payee != self.owner => &mut self.search_budgets,
