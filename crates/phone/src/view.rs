@@ -26,6 +26,18 @@ pub struct View<'a> {
     limit_origin: LimitOrigin,
 }
 
+/// A wait is told in steps of so many seconds, so that its entry seldom changes.
+const WAIT_STEP_SECONDS: u64 = 10;
+
+/// Why "Hand it over" waits for a payment to become final, and for how long at most.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
+pub struct FinalityWait {
+    /// If so, the payment is usually final in seconds. If not, the way to the ledger has just been lost, and may return.
+    pub ledger_in_reach: bool,
+    /// The most that the wait still lasts, rounded up to 10 s. It begins again, once, if a lost way to the ledger returns.
+    pub seconds_left: u64,
+}
+
 /// The owner's money, and whether the wallet can pay.
 #[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
 #[schema(as = Wallet)]
@@ -206,6 +218,8 @@ pub struct HistoryEntry {
     /// Whether the advice is `wait` because the ledger is in reach, or was in the last minute. That lasts at most 60 s,
     /// and as long again from when a cut road returns.
     pub awaits_finality: bool,
+    /// Set while it `awaits_finality`.
+    pub finality_wait: Option<FinalityWait>,
     /// Whether the advice is `risky`, and a restored wallet cannot tell if this payment is within the limit, since it lacks the
     /// amount of an earlier sale. That lasts until the sale comes back, or the owner overrules the wait for it and sets her limit.
     pub lacks_a_sale: bool,
@@ -382,6 +396,12 @@ impl<'a> View<'a> {
         voided.filter_map(|send| Some((self.page.number_of(send)?, *send))).collect()
     }
 
+    fn finality_wait(&self, send: &BlockId) -> Option<FinalityWait> {
+        let wait = self.device.owner()?.finality_wait(send);
+        let steps = (wait.left.as_millis() as u64).div_ceil(1000 * WAIT_STEP_SECONDS).max(1);
+        Some(FinalityWait { ledger_in_reach: wait.has_road, seconds_left: steps * WAIT_STEP_SECONDS })
+    }
+
     /// The payer's clock, in seconds since 1970. For a send that is dated by the day, that is in its note.
     pub fn time_of(&self, row: &Row) -> Option<u64> {
         let Some(day) = row.day else { return row.minute.map(|minute| u64::from(minute) * 60) };
@@ -436,6 +456,7 @@ impl<'a> View<'a> {
             claimed: state.claimed,
             withheld: is_withheld,
             awaits_finality: row.awaits_finality,
+            finality_wait: if row.awaits_finality { self.finality_wait(&id) } else { None },
             lacks_a_sale: row.lacks_a_sale,
             payer_forked: state.payer_flag.is_some(),
             payer_standing: Flag::name_or_good(state.payer_flag),

@@ -10,7 +10,7 @@ pub(crate) use doubts::Doubts;
 pub use doubts::{Basis, Doubt, RejectedBy, Warnings};
 use kestrel_lattice::Verdict;
 pub(crate) use waits::Waits;
-pub use waits::{Nearby, Reach};
+pub use waits::{FinalityWait, Nearby, Reach};
 
 use crate::Check;
 use crate::history::{Stage, State};

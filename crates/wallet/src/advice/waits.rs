@@ -41,6 +41,15 @@ pub enum Nearby {
     Ledger,
 }
 
+/// How one payment's wait for finality stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FinalityWait {
+    /// Whether a neighbour claims a way to the ledger now.
+    pub has_road: bool,
+    /// The most that it still lasts, unless a cut road returns.
+    pub left: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Waits {
     /// The best claim of the last minute, and since when it has not been made.
@@ -152,6 +161,14 @@ impl Waits {
     /// Whether a provisional payment waits for finality. After a restart any may have been waiting.
     pub fn expects_finality(&self, send: &BlockId) -> bool {
         self.running.contains(send) || self.before_start == Nearby::Ledger
+    }
+
+    /// The wait of a payment that [`Waits::expects_finality`], as of the last poll.
+    pub fn wait_of(&self, send: &BlockId) -> FinalityWait {
+        let began = self.by_age.iter().rfind(|(_, other)| other == send).map(|(since, _)| *since);
+        let began = if self.before_start == Nearby::Ledger { began.max(self.started_at) } else { began };
+        let ends_at = began.unwrap_or_default() + Timer::LongestCheck.period();
+        FinalityWait { has_road: self.has_road(), left: ends_at.saturating_sub(self.polled_at) }
     }
 
     pub fn has_road(&self) -> bool {

@@ -39,6 +39,11 @@ impl Owner {
         self.claims.waits.expects_finality(send)
     }
 
+    /// How the wait of such a payment stands.
+    pub fn finality_wait(&self, send: &BlockId) -> crate::advice::FinalityWait {
+        self.claims.waits.wait_of(send)
+    }
+
     /// Whether a neighbour claims a way to the ledger now.
     pub(crate) fn has_road(&self) -> bool {
         self.claims.waits.has_road()

@@ -154,7 +154,7 @@ export function reasons(payment) {
     funds(payment),
     origin(payment, has),
     replay(payment),
-    payment.awaits_finality && h("li.care.finality", {}, icon("wait"), t("check-finality")),
+    payment.finality_wait && finalityWait(payment.finality_wait),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
     payment.lacks_a_sale && h("li.care", {}, icon("warning"), t("check-lacks-a-sale")),
     payment.can_flip && has && !payment.lacks_a_sale && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, movedBy(payment)) }, limit)),
@@ -163,6 +163,15 @@ export function reasons(payment) {
     wordsOf(payment),
     payment.stage === "rejected" ? rejection(payment) : [h("ul.checks", {}, checks), meaning(payment)],
   ];
+}
+
+/**
+ * Why the answer waits for the payment to become final, and for how long at most.
+ * @param {{ledger_in_reach: boolean, seconds_left: number}} wait
+ */
+function finalityWait({ ledger_in_reach, seconds_left }) {
+  const why = ledger_in_reach ? "check-finality" : "check-finality-cut-off";
+  return h("li.care.finality", {}, icon("wait"), t(why, { seconds: seconds_left }));
 }
 
 /**
