@@ -195,7 +195,8 @@ impl<D: Disk> Device<D> {
         let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
         let (clock, has_overruled) = (&self.cx.clock, account.owner.has_overruled());
         // Her errand must have time to cross the village that knows her. Time alone, or among strangers, does nothing for that.
-        if is_answered && self.role.has_some_of_chain() {
+        // While the village is starting up, she has sent none.
+        if is_answered && self.role.has_some_of_chain() && !self.cx.start_up.is_village_starting(clock) {
             account.answered_since.get_or_insert(clock.now());
         } else if let Some(since) = account.answered_since.take()
             && has_overruled

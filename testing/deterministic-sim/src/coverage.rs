@@ -28,6 +28,7 @@ kinds! {
     OutOfRange: "pairs of wallets that went out of range",
     Walk: "walks from one set of neighbours to another",
     LeftAfterAnswer: "wallets on old disks that left a neighbour as soon as it had answered",
+    StampedHead: "head queries that a node with no uplink answered in the ledger's name",
     LongLine: "runs that ended with a wallet fifteen or more links from the ledger",
     FullNodesApart: "runs that ended with full nodes joined only through light wallets",
     RootWithheld: "state roots withheld",

@@ -10,19 +10,21 @@ use crate::{Checked, Event};
 const SEEDS: u64 = 100_000_000;
 
 /// The first seed of each scene.
-pub const SCENES: [(u64, Scene); 6] = [
+pub const SCENES: [(u64, Scene); 7] = [
     (2_000_000_000, Scene::BriefAnswer),
     (2_100_000_000, Scene::DamageWhileWiped),
     (2_200_000_000, Scene::FullWitness),
     (2_300_000_000, Scene::SlowChecks),
     (2_400_000_000, Scene::ForksAtTwoLedgers),
     (2_500_000_000, Scene::RestartsOnConfirmedMoney),
+    (2_900_000_000, Scene::CrowdAtStaleKiosk),
 ];
 
 /// The parts in the scenes of a lost disk. Its owner is the last wallet.
 const GATEWAY: usize = 0;
 const INFORMER: usize = 1;
 const STRANGER: usize = 2;
+const KIOSK: usize = 2;
 
 /// What is staged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,8 @@ pub enum Scene {
     ForksAtTwoLedgers,
     /// A poor village is cut off, trades on a certified node's word, and its phones keep restarting.
     RestartsOnConfirmedMoney,
+    /// A wallet that has lost a block starts in a crowd, beside a certified node that lacks it and whose road then heals.
+    CrowdAtStaleKiosk,
 }
 
 impl Scene {
@@ -55,6 +59,7 @@ impl Scene {
             Self::FullWitness => plan.light_wallets > 0 && full_wallets >= 2 && plan.certified.contains(&GATEWAY),
             Self::SlowChecks | Self::RestartsOnConfirmedMoney => plan.light_wallets >= 2 && !plan.certified.is_empty(),
             Self::ForksAtTwoLedgers => plan.ledgers == 2 && plan.cheats > 0,
+            Self::CrowdAtStaleKiosk => plan.wallets >= 5 && plan.gateways == 1 && plan.certified.contains(&KIOSK),
         };
         has_hosts && plan.wallets <= 8 && !plan.has_long_branch
     }
@@ -62,7 +67,7 @@ impl Scene {
     pub(crate) fn adapt(self, plan: &mut Plan) {
         plan.scene = Some(self);
         match self {
-            Self::BriefAnswer | Self::DamageWhileWiped => {
+            Self::BriefAnswer | Self::DamageWhileWiped | Self::CrowdAtStaleKiosk => {
                 (plan.movements, plan.returns, plan.withholds_receipts) = (0, 0, false);
                 (plan.faults, plan.fault_phase) = (plan.faults / 4, Duration::from_secs(60));
             }
@@ -85,6 +90,7 @@ impl World {
         let owner = self.plan.wallets - 1;
         match scene {
             Scene::BriefAnswer => self.stage_brief_answer(owner),
+            Scene::CrowdAtStaleKiosk => self.stage_stale_kiosk(owner),
             Scene::DamageWhileWiped => {
                 self.isolate(STRANGER);
                 self.at_second(8, move |world| {
@@ -145,6 +151,35 @@ impl World {
             world.move_beside(owner, INFORMER);
             world.congest(owner)?;
             world.leave_once_answered(owner)
+        });
+    }
+
+    fn stage_stale_kiosk(&mut self, owner: usize) {
+        let neighbour = owner - 1;
+        self.isolate(KIOSK);
+        self.move_beside(neighbour, KIOSK);
+        self.move_beside(INFORMER, GATEWAY);
+        self.move_beside(owner, GATEWAY);
+        self.at_second(3, move |world| {
+            world.on(owner, Duration::ZERO, move |world| world.pay_when_ready(owner));
+            Ok(())
+        });
+        self.at_second(22, move |world| {
+            world.hosts[owner].backups.truncate(1);
+            world.order_for_next_start(owner);
+            if world.random.percent(50) {
+                world.wipe(owner)?;
+            } else {
+                world.roll_back(owner)?;
+            }
+            world.move_beside(owner, KIOSK);
+            world.come_into_range([owner, neighbour]);
+            world.crash(neighbour)
+        });
+        let healed = self.random.within(22..=36);
+        self.at_second(healed, |world| {
+            world.come_into_range([INFORMER, KIOSK]);
+            if world.random.percent(70) { world.congest(INFORMER) } else { Ok(()) }
         });
     }
 

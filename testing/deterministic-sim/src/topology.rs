@@ -149,7 +149,7 @@ impl World {
         }
     }
 
-    fn come_into_range(&mut self, ends: [usize; 2]) {
+    pub fn come_into_range(&mut self, ends: [usize; 2]) {
         trace!(self, "{} AND {} COME INTO RANGE", self.hosts[ends[0]].name, self.hosts[ends[1]].name);
         self.coverage.note(Event::IntoRange);
         self.edges.push(Edge::new(ends, &mut self.random));

@@ -136,6 +136,11 @@ impl Unrooted {
         leaves.filter(move |(head, _)| *head != id && lattice.find(head).is_none()).map(|(_, next)| *next)
     }
 
+    /// The accounts and sequence numbers of so many of the latest blocks.
+    pub fn latest(&self, count: usize) -> impl Iterator<Item = (Address, u32)> {
+        self.order.iter().rev().take(count).copied()
+    }
+
     /// The highest block that an account is known to have signed, if the lattice lacks it and it is beyond the account's head.
     pub fn later_block(&self, lattice: &Lattice<impl BlockStore>, account: Address) -> Option<BlockId> {
         let (&(_, seq), &hash) = self.hashes.range((account, 0)..=(account, u32::MAX)).next_back()?;

@@ -50,6 +50,8 @@ pub(super) struct ErrandLists {
     flooded: Vec<(Peer, Errand)>,
     /// Since when it has not reached the ledger.
     cut_off_since: Option<Duration>,
+    /// Whether the ledger may be out of reach only because phones on the way have yet to start.
+    is_village_starting: bool,
     /// Whether there may be something new to offer for a neighbour's list.
     has_news: bool,
     /// What has been offered on each link, each with the nonce of its errand.
@@ -88,6 +90,7 @@ impl ErrandLists {
             lost_chains: Lists::new(ErrandKind::LostChain, Timer::LostChainListRefill),
             flooded: Vec::new(),
             cut_off_since: None,
+            is_village_starting: false,
             has_news: false,
             offered: BTreeMap::new(),
             listed_at_revision: None,
@@ -266,6 +269,12 @@ fn digest_of(errands: &[Errand]) -> Hash {
 }
 
 impl LightWallet {
+    /// While its village is starting up, the wallet lists no errand of its own. It passes on only others' lost chains,
+    /// since those owners are counting the time for answers.
+    pub fn set_village_starting(&mut self, is_starting: bool) {
+        self.errand_lists.is_village_starting = is_starting;
+    }
+
     /// Takes a neighbour's list.
     pub fn hear_errands(&mut self, clock: &Clock, from: Address, kind: ErrandKind, mut errands: Vec<Errand>) {
         if self.heard.left(clock.now(), &from) == 0 {
@@ -320,13 +329,18 @@ impl LightWallet {
         if exchange.light_links().next().is_none() || !clock.expired(patience, since) {
             return Vec::new();
         }
-        let own_lost = self.own_lost_chain();
-        self.errand_lists.lost_chains.set_own(own_lost);
-        self.errand_lists.payments.set_own(Some(Errand::own(self.me)));
-        self.list_accounts_without_new_leaf();
+        if !self.errand_lists.is_village_starting {
+            let own_lost = self.own_lost_chain();
+            self.errand_lists.lost_chains.set_own(own_lost);
+            self.errand_lists.payments.set_own(Some(Errand::own(self.me)));
+            self.list_accounts_without_new_leaf();
+        }
 
-        let mut messages = Vec::new();
+        let (mut messages, is_starting) = (Vec::new(), self.errand_lists.is_village_starting);
         for lists in self.errand_lists.both() {
+            if is_starting && lists.kind == ErrandKind::Payments {
+                continue;
+            }
             lists.sent.retain(|peer, _| exchange.has_link(*peer));
             for (peer, neighbour) in exchange.light_links() {
                 let Some(mut errands) = lists.take_due(clock, peer, neighbour) else { continue };

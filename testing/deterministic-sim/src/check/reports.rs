@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Hash, Run, Verdict};
-use kestrel_light::{Query, Report, Standing};
+use kestrel_light::{Destination, Query, Report, Standing};
 use kestrel_node::Message;
 use kestrel_proof::Judgement;
 use kestrel_sync::Peer;
@@ -130,6 +130,9 @@ impl World {
             self.oracle.check_final(id, (*judgement).into())?;
             self.oracle.receipts.insert((*id, host), Receipt::Stands);
         }
+
+        let is_kiosk = (self.plan.gateways..self.plan.wallets).contains(&host);
+        self.coverage.note_if(is_kiosk && confirmation.destination == Destination::Ledger, Event::StampedHead);
 
         let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();
         let Some(asker) = asker.filter(|_| self.plan.is_trusted(host)) else { return Ok(()) };

@@ -4,6 +4,9 @@
 //! on, until the ledger signs a *stamp* on a gateway's. The stamp comes back with the hashes that lead to it, as in Roughtime.
 //! So one signature serves a whole tree, and no node on the way is trusted. See `journal/signed-freshness.md`.
 
+mod asks;
+mod kiosk;
+mod leases;
 mod rounds;
 
 use std::time::Duration;
@@ -12,9 +15,11 @@ use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
+pub(super) use self::kiosk::KioskQueries;
+use self::leases::Holder;
 pub(super) use self::rounds::Age;
 use super::Full;
-use crate::message::age::{AgeMessage, Challenge, Heads, Response};
+use crate::message::age::{AgeMessage, Challenge, Heads, MOST_ASKERS, Response};
 use crate::{Context, Device, Message};
 
 /// Challenges that wait at the ledger until it has confirmed the question with this number.
@@ -33,7 +38,15 @@ impl<D: Disk> Device<D> {
     pub(crate) fn hear_age_message(&mut self, peer: Peer, message: AgeMessage) {
         let Some(full) = self.role.full_mut() else { return };
         match message {
-            AgeMessage::Challenge(challenge) => full.age.hear_challenge(peer, challenge),
+            AgeMessage::Challenge(challenge) if challenge.askers().count() > MOST_ASKERS => {}
+            AgeMessage::Challenge(challenge) => {
+                full.grant_leases(&self.cx, Holder::Child(peer), &challenge.asks);
+                full.age.hear_challenge(peer, challenge);
+            }
+            AgeMessage::Outdated(askers) if full.age.leases.is_upstream(peer) => {
+                askers.into_iter().for_each(|asker| full.age.leases.end(asker));
+            }
+            AgeMessage::Outdated(_) => {}
             AgeMessage::Response(response) => full.hear_response(&mut self.cx, peer, *response),
         }
     }
@@ -47,6 +60,7 @@ impl<D: Disk> Device<D> {
         } else if let Some(upstream) = upstream {
             full.challenge(&mut self.cx, upstream);
         }
+        full.review_leases(&mut self.cx);
     }
 
     fn next_full_node_to_ledger(&self) -> Option<Peer> {
@@ -64,7 +78,10 @@ impl<D: Disk> Full<D> {
     fn challenge(&mut self, cx: &mut Context<D>, upstream: Peer) {
         let is_uplink = cx.neighbours.get(&upstream).is_some_and(|it| it.key == *self.lattice.network().ledger());
         let asks_for_heads = is_uplink && self.serving.head_queries.wants_challenge(upstream);
-        let pause = if asks_for_heads || self.age.has_children_waiting() || self.is_holding_watches() {
+        let has_ask = self.serving.kiosk_queries.wants_challenge(cx.clock.now(), upstream);
+        self.age.leases.set_upstream(upstream);
+        let has_askers = asks_for_heads || has_ask || self.age.leases.has_unsent();
+        let pause = if has_askers || self.age.has_children_waiting() || self.is_holding_watches() {
             Timer::ChallengeGap
         } else if self.has_certificate() {
             Timer::Challenge
@@ -78,7 +95,12 @@ impl<D: Disk> Full<D> {
             if asks_for_heads { self.serving.head_queries.challenge(upstream, cx.clock.now()) } else { Vec::new() };
         let accounts = askers.into_iter().map(|asker| (asker, self.provable_head(&asker).map_or(0, |head| head.seq)));
         let accounts = accounts.collect();
-        let challenge = self.age.challenge(&cx.clock, upstream, accounts);
+        let mut own_ask = None;
+        if has_ask && self.age.has_turn_to_ask() {
+            own_ask = Some(self.serving.kiosk_queries.challenge(cx.clock.now(), upstream));
+            self.grant_leases(cx, Holder::Own, own_ask.as_slice());
+        }
+        let challenge = self.age.challenge(&cx.clock, upstream, accounts, own_ask);
         cx.send(upstream, Message::Age(AgeMessage::Challenge(challenge)));
         cx.clock.wake_after(pause);
     }
@@ -89,6 +111,10 @@ impl<D: Disk> Full<D> {
             heads.iter().for_each(|head| self.gossip.fetch(peer, *head));
         }
         self.serving.head_queries.hear(answered.sent_at, &answered.heads);
+        self.serving.kiosk_queries.hear(answered.sent_at, answered.covered_at);
+        for asker in answered.coverage.iter().flat_map(|coverage| &coverage.outdated) {
+            self.age.leases.end(*asker);
+        }
         for (child, response) in answered.for_children {
             if cx.neighbours.contains_key(&child) {
                 cx.send(child, Message::Age(AgeMessage::Response(Box::new(response))));
@@ -100,8 +126,8 @@ impl<D: Disk> Full<D> {
         let questions = &mut self.serving.head_queries;
         let Some(ledger) = &mut self.ledger else { return };
         let Unstamped { challenges, question, since } = ledger.unstamped.take().unwrap_or_else(|| {
-            let challenges = self.age.take_challenges(usize::MAX);
-            let asks_for_heads = challenges.iter().any(|(_, challenge)| !challenge.accounts.is_empty());
+            let challenges = self.age.take_challenges();
+            let asks_for_heads = challenges.iter().any(|(_, it)| !it.accounts.is_empty() || !it.asks.is_empty());
             let question = if asks_for_heads { questions.count_question() } else { 0 };
             Unstamped { challenges, question, since: cx.clock.now() }
         });
@@ -118,8 +144,9 @@ impl<D: Disk> Full<D> {
                 continue;
             }
             let heads = if is_confirmed { self.later_heads(&challenge) } else { Heads::Unknown };
-            let checkpoint = self.lattice.last_checkpoint().0;
-            let response = Response::sign(self.lattice.network(), &cx.identity.key, &challenge, checkpoint, heads);
+            let coverage = if is_confirmed { self.cover(&challenge) } else { None };
+            let (network, checkpoint) = (self.lattice.network(), self.lattice.last_checkpoint().0);
+            let response = Response::sign(network, &cx.identity.key, &challenge, checkpoint, heads, coverage);
             cx.send(peer, Message::Age(AgeMessage::Response(Box::new(response))));
         }
     }

@@ -6,7 +6,10 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
-use crate::message::age::{Batch, Challenge, Digest, Heads, LONGEST_PATH, MOST_MERGED, Response};
+use super::leases::Leases;
+use crate::message::age::{
+    Ask, Batch, Challenge, Coverage, Digest, Heads, LONGEST_PATH, MOST_ASKERS, MOST_MERGED, Response,
+};
 
 /// So many of one child's challenges wait for this node's next.
 const CHALLENGES_A_CHILD: usize = 4;
@@ -22,15 +25,24 @@ pub(crate) struct Age {
     counted: Option<Contact>,
     /// The challenges that others have sent it.
     children: BTreeMap<Peer, VecDeque<Challenge>>,
+    /// The first child whose challenge had no room in its last. That goes first in the next.
+    passed_over: Option<Peer>,
+    /// Whether its last had an ask of its own.
+    has_asked_last: bool,
+    pub(super) leases: Leases,
+    /// How many blocks, held and unrooted, have been compared with the leases.
+    pub(super) reviewed: (u32, u64),
 }
 
 struct Round {
     peer: Peer,
     sent_at: Duration,
     challenge: Challenge,
-    /// This node's nonce, and then a challenge of each of these children.
+    /// This node's nonce, and then a challenge of each of these children, with whether that has asks.
     batch: Batch,
-    children: Vec<Peer>,
+    children: Vec<(Peer, bool)>,
+    /// The digest of the ask for the head queries that end here.
+    own_ask: Option<Digest>,
     /// The checkpoint in its stamp, once that has come.
     checkpoint: Option<u64>,
 }
@@ -47,6 +59,9 @@ pub(super) struct Answered {
     /// When its challenge left.
     pub sent_at: Duration,
     pub heads: Heads,
+    pub coverage: Option<Coverage>,
+    /// The stamp's checkpoint, if it covers this node's own ask.
+    pub covered_at: Option<u64>,
     pub for_children: Vec<(Peer, Response)>,
 }
 
@@ -58,6 +73,10 @@ impl Age {
             last_sent: None,
             counted: None,
             children: BTreeMap::new(),
+            passed_over: None,
+            has_asked_last: false,
+            leases: Leases::default(),
+            reviewed: (0, 0),
         }
     }
 
@@ -74,6 +93,7 @@ impl Age {
 
     pub fn link_down(&mut self, peer: Peer) {
         self.children.remove(&peer);
+        self.leases.link_down(peer);
     }
 
     /// Contact is not knowledge, so a stamp refreshes the age only once the node has counted its checkpoint.
@@ -96,15 +116,40 @@ impl Age {
         waiting.push_back(challenge);
     }
 
-    /// At most so many of the children's challenges. The children take turns.
-    pub(super) fn take_challenges(&mut self, most: usize) -> Vec<(Peer, Challenge)> {
-        let mut taken = Vec::new();
-        while taken.len() < most && !self.children.is_empty() {
-            let turns = self.children.iter_mut().take(most - taken.len());
-            taken.extend(turns.filter_map(|(peer, waiting)| Some((*peer, waiting.pop_front()?))));
-            self.children.retain(|_, waiting| !waiting.is_empty());
+    /// All the children's challenges.
+    pub(super) fn take_challenges(&mut self) -> Vec<(Peer, Challenge)> {
+        let children = std::mem::take(&mut self.children).into_iter();
+        children.flat_map(|(peer, waiting)| waiting.into_iter().map(move |challenge| (peer, challenge))).collect()
+    }
+
+    /// As many of them as fit in one challenge beside these asks, to which it adds theirs. The children take turns.
+    fn merge_challenges(&mut self, asks: &mut Vec<Ask>) -> Vec<(Peer, Challenge)> {
+        let mut turns = VecDeque::from_iter(self.children.keys().copied());
+        let first = self.passed_over.take();
+        turns.rotate_left(turns.partition_point(|peer| Some(*peer) < first));
+        let (mut taken, mut askers) = (Vec::new(), asks.iter().map(|ask| ask.0.len()).sum::<usize>());
+        while let Some(peer) = turns.pop_front() {
+            let waiting = self.children.get_mut(&peer).expect("it was just listed");
+            let Some(next) = waiting.front() else { continue };
+            let has_room = taken.len() + 1 < MOST_MERGED
+                && asks.len() + next.asks.len() <= MOST_MERGED
+                && askers + next.askers().count() <= MOST_ASKERS;
+            if !has_room {
+                self.passed_over.get_or_insert(peer);
+                continue;
+            }
+            askers += next.askers().count();
+            asks.extend_from_slice(&next.asks);
+            taken.extend(waiting.pop_front().map(|challenge| (peer, challenge)));
+            turns.push_back(peer);
         }
+        self.children.retain(|_, waiting| !waiting.is_empty());
         taken
+    }
+
+    /// Whether its next challenge may have an ask of its own. That must not keep a child's out for ever, nor be kept out.
+    pub(super) fn has_turn_to_ask(&self) -> bool {
+        self.passed_over.is_none() || !self.has_asked_last
     }
 
     pub(super) fn has_children_waiting(&self) -> bool {
@@ -121,17 +166,30 @@ impl Age {
     }
 
     /// A challenge that stands for those of the children too. One that comes later must wait for the next.
-    pub(super) fn challenge(&mut self, clock: &Clock, peer: Peer, accounts: Vec<(Address, u32)>) -> Challenge {
+    pub(super) fn challenge(
+        &mut self,
+        clock: &Clock,
+        peer: Peer,
+        accounts: Vec<(Address, u32)>,
+        own_ask: Option<Ask>,
+    ) -> Challenge {
         let mut nonce = Digest::default();
         self.nonces.fill(&mut nonce);
         let (mut batch, mut children) = (Batch(vec![nonce]), Vec::new());
-        for (child, theirs) in self.take_challenges(MOST_MERGED - 1) {
+        let (own_ask, mut asks) = (own_ask.as_ref().map(Ask::digest), Vec::from_iter(own_ask));
+        self.has_asked_last = own_ask.is_some();
+        for (child, theirs) in self.merge_challenges(&mut asks) {
             batch.0.push(theirs.digest);
-            children.push(child);
+            children.push((child, !theirs.asks.is_empty()));
         }
-        let (challenge, sent_at) = (Challenge { digest: batch.digest(), accounts }, clock.now());
+        if asks.is_empty() && self.leases.has_unsent() {
+            asks.push(Ask(self.leases.take_unsent()));
+        }
+        let (challenge, sent_at) = (Challenge { digest: batch.digest(), accounts, asks }, clock.now());
+        challenge.askers().for_each(|asker| self.leases.note_sent(&asker));
         self.last_sent = Some((peer, sent_at));
-        self.rounds.push_back(Round { peer, sent_at, challenge: challenge.clone(), batch, children, checkpoint: None });
+        let round = Round { peer, sent_at, challenge: challenge.clone(), batch, children, own_ask, checkpoint: None };
+        self.rounds.push_back(round);
         challenge
     }
 
@@ -143,18 +201,24 @@ impl Age {
             self.rounds.remove(index);
             return None;
         }
-        let (round, Response { mut path, stamp, mut heads, .. }) = (&mut self.rounds[index], response);
+        let (round, Response { mut path, stamp, mut heads, mut coverage, .. }) = (&mut self.rounds[index], response);
         round.checkpoint = Some(stamp.checkpoint);
         if heads.digest(&round.challenge.accounts) != stamp.heads {
             heads = Heads::Unknown;
         }
+        if coverage.as_ref().map(Coverage::digest) != stamp.coverage {
+            coverage = None;
+        }
+        let is_covered = round.own_ask.zip(coverage.as_ref()).is_some_and(|(own, it)| it.asks.contains(&own));
+        let covered_at = if is_covered { Some(stamp.checkpoint) } else { None };
         let mut for_children = Vec::new();
         if path.len() < LONGEST_PATH {
             path.push(round.batch.clone());
-            for (&child, &digest) in round.children.iter().zip(&round.batch.0[1..]) {
-                for_children.push((child, Response { digest, path: path.clone(), stamp, heads: Heads::Unknown }));
+            for (&(child, has_asks), &digest) in round.children.iter().zip(&round.batch.0[1..]) {
+                let (path, coverage) = (path.clone(), if has_asks { coverage.clone() } else { None });
+                for_children.push((child, Response { digest, path, stamp, heads: Heads::Unknown, coverage }));
             }
         }
-        Some(Answered { sent_at: round.sent_at, heads, for_children })
+        Some(Answered { sent_at: round.sent_at, heads, coverage, covered_at, for_children })
     }
 }

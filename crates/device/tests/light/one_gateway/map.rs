@@ -127,6 +127,9 @@ impl Map {
         let is_hers = |ends: [usize; 2]| ends.contains(&phone) && !ends.iter().any(|end| self.off.contains(end));
         let hers = self.links().filter(|(ends, _)| is_hers((*ends).into()));
         hers.for_each(|(ends, radio)| link(mesh, ends, radio));
+        if phone == GATEWAY {
+            link(mesh, (LEDGER, GATEWAY), UPLINK);
+        }
     }
 
     /// Each mover changes all her neighbours once in so many ticks.

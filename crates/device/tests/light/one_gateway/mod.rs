@@ -3,7 +3,7 @@
 //!     VILLAGES=5 PHASES=idle,peak,cut cargo test -p kestrel-device one_gateway -- --ignored --nocapture
 //!
 //! The map and the phases are those of `bench/catchment.py`. [`Settings`] lists the environment variables. Bytes are those
-//! of messages, without the links' headers. Links lose nothing, and their urgent lane goes first. The phases `overload`, `slow`
+//! of messages, without the links' headers. Links lose nothing, and their urgent lane goes first. The phases `power`, `overload`, `slow`
 //! and `valley` run only if they are named.
 
 mod map;
@@ -17,7 +17,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
 use kestrel_light::{Message as Light, Request, Way};
-use kestrel_wallet::Order;
+use kestrel_wallet::{Order, Readiness};
 
 use self::map::{GATEWAY, Map, OTHER_GATEWAY, VILLAGE, village_of};
 use crate::rig::{Dice, Mesh};
@@ -25,6 +25,8 @@ use crate::rig::{Dice, Mesh};
 const TICKS_A_SECOND: usize = 10;
 /// What a phase has not done so long after its load has ended is a miss.
 const LIMIT_SECONDS: usize = 150;
+/// All phones start within so long, as a whole catchment's do in `bench/catchment.py`.
+const START_SECONDS: usize = 67;
 /// A village's first phones are stalls, and get most payments.
 const STALLS: usize = 5;
 
@@ -102,12 +104,14 @@ struct Payment {
 struct Start {
     phone: usize,
     at: Duration,
+    /// When it last became ready. One that is ready while it is cut off waits again when its route comes.
     ready_at: Option<Duration>,
 }
 
 fn kind_of(message: &Message) -> &'static str {
     match message {
         Message::Light(Light::Query { query, .. }) => match query.question.request {
+            Request::Head { .. } if query.way == Way::Shortcut => "head queries, nearby",
             Request::Head { .. } => "head queries",
             Request::Check { .. } => "checks",
             Request::Watch(_) if query.way == Way::Shortcut => "watches, nearby",
@@ -156,10 +160,9 @@ impl Catchment {
         }
         self.ticks += 1;
         self.payments.iter_mut().for_each(|payment| payment.follow(&mut self.mesh));
-        for start in self.starts.iter_mut().filter(|start| start.ready_at.is_none()) {
-            if self.mesh[start.phone].may_sign() {
-                start.ready_at = Some(self.mesh.now);
-            }
+        for start in &mut self.starts {
+            let is_ready = self.mesh[start.phone].readiness() == Some(Readiness::Ready);
+            start.ready_at = if is_ready { start.ready_at.or(Some(self.mesh.now)) } else { None };
         }
         let end = self.mesh.now + Duration::from_secs(1) / TICKS_A_SECOND as u32;
         while self.mesh.now < end {
@@ -260,7 +263,16 @@ impl Catchment {
                 self.map.off.extend(&lights);
                 self.trade(0, 60, |_, _| {});
                 (began, _) = (self.mesh.now, self.tally.take());
-                self.restart(&lights, lights.len().div_ceil(100), 0, Mesh::lose_disk);
+                self.restart(&lights, START_SECONDS, 0, Mesh::lose_disk);
+            }
+            "power" => {
+                self.trade(rate, 10, |_, _| {});
+                let phones = self.shuffled(Vec::from_iter(GATEWAY..self.map.kinds.len()));
+                phones.iter().for_each(|phone| self.mesh.cut_off(*phone));
+                self.map.off.extend(&phones);
+                (began, _) = (self.mesh.now, self.tally.take());
+                self.restart(&phones, START_SECONDS, 0, Mesh::cut_power);
+                self.trade(0, 20, |_, _| {});
             }
             "morning" => {
                 let phones = self.shuffled(phones);
@@ -295,6 +307,9 @@ impl Catchment {
         }
         let wait = |start: &Start| Some(start.ready_at? - start.at);
         print_times("can pay", self.starts.iter().map(wait));
+        let last_start = self.starts.last().map_or(began, |start| start.at);
+        let wait_after_last = |start: &Start| Some(start.ready_at?.saturating_sub(last_start));
+        print_times("can pay, from the last start", self.starts.iter().map(wait_after_last));
         let full_nodes = self.starts.iter().filter(|start| self.mesh[start.phone].lattice_if_full().is_some());
         print_times("can pay on a full node", full_nodes.map(wait));
     }
