@@ -3,16 +3,17 @@
 //! The ledger anchors whatever wins among the blocks that it holds. A relayed query or a gossip answer can overtake the
 //! gateway's backlog, and a loser in it would then become final, though the whole valley had agreed on the other block.
 //! So the gateway sends the rival first, in the urgent lane. If it cannot, it keeps the loser back. The same goes for a block
-//! that loses while a bundle is taking it to the ledger. See `journal/agreed-losers.md`.
+//! that loses while a bundle is taking it to the ledger, and for the losers in a bundle that the gateway only forwards.
+//! See `journal/agreed-losers.md`.
 
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, Ref, Run, Verdict};
 use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
-use kestrel_sync::Timer;
 use kestrel_sync::gossip::{self, Answer};
-use kestrel_sync::transfer::Upload;
+use kestrel_sync::transfer::{Forwardable, Upload};
+use kestrel_sync::{Peer, Timer};
 
 use crate::full::Full;
 use crate::{Action, Context, GatewayMessage, Message};
@@ -30,6 +31,8 @@ pub(crate) struct SentRivals {
     rivals: BTreeSet<BlockId>,
     /// The lattice's length and the ledger's downloads, when those were last searched for losers.
     searched: (u32, Vec<Upload>),
+    /// The same for the bundles that could be forwarded to it.
+    vetted: (u32, Vec<Forwardable>),
     /// Whether a bundle of this backlog has been withdrawn. With no such limit, a cheat could keep it from ever arriving.
     has_withdrawn: bool,
 }
@@ -57,22 +60,23 @@ impl SentRivals {
         Ok(Some(chain))
     }
 
-    /// The chains that must overtake a bundle. It fails if the bundle is to be withdrawn instead.
+    /// The chains that must overtake a bundle that was packed at this mark. If `may_withdraw`, it fails unless all can.
     fn chains_ahead_of(
         &mut self,
         lattice: &Lattice<impl BlockStore>,
-        upload: Upload,
+        mark: Option<u32>,
+        may_withdraw: bool,
     ) -> Result<Vec<Evidence>, MustWait> {
-        let (mut chains, mut forks) = (Vec::new(), overturned(lattice, upload.mark));
+        let (mut chains, mut forks) = (Vec::new(), overturned(lattice, mark));
         forks.retain(|(_, rival)| !self.rivals.contains(&lattice.id(*rival)));
-        if forks.len() > MOST_AHEAD_OF_BUNDLE && !self.has_withdrawn {
+        if forks.len() > MOST_AHEAD_OF_BUNDLE && may_withdraw {
             return Err(MustWait);
         }
         let sent_before = self.rivals.clone();
         for (loser, _) in forks {
             match self.chain_to_send(lattice, loser) {
                 Ok(chain) => chains.extend(chain),
-                Err(MustWait) if self.has_withdrawn => {}
+                Err(MustWait) if !may_withdraw => {}
                 Err(MustWait) => {
                     self.rivals = sent_before;
                     return Err(MustWait);
@@ -128,9 +132,8 @@ pub(crate) fn overtake_bundles<D: Disk>(full: &mut Full<D>, cx: &mut Context<D>)
             continue;
         }
         for &upload in &search.1 {
-            if let Ok(chains) = sent.chains_ahead_of(lattice, upload) {
-                let messages = chains.into_iter().map(|chain| GatewayMessage::Rival(chain).into());
-                cx.actions.splice(..0, messages.map(|message| Action::Send(peer, message)));
+            if let Ok(chains) = sent.chains_ahead_of(lattice, upload.mark, !sent.has_withdrawn) {
+                put_first(&mut cx.actions, peer, chains);
             } else {
                 sent.has_withdrawn = true;
                 sessions.withdraw(upload.id);
@@ -139,6 +142,39 @@ pub(crate) fn overtake_bundles<D: Disk>(full: &mut Full<D>, cx: &mut Context<D>)
         }
         sent.searched = search;
     }
+}
+
+/// Endorses the bundles that the ledger could fetch as they arrive, after sending it the winner of every open fork. If it cannot send
+/// those, the ledger gets the blocks in a bundle that is packed for it.
+pub(crate) fn endorse_bundles<D: Disk>(full: &mut Full<D>, cx: &mut Context<D>) {
+    let Full { lattice, sessions, .. } = full;
+    // A winner's proof may be in the rest of the slice.
+    if sessions.is_admitting() {
+        return;
+    }
+    for (&peer, neighbour) in &mut cx.neighbours {
+        if peer.is_circuit() || neighbour.key != *lattice.network().ledger() {
+            continue;
+        }
+        let (sent, bundles) = (&mut neighbour.gateway.rivals, sessions.forwardable_to(lattice, peer));
+        let mut is_endorsed = true;
+        if !bundles.is_empty() && (sent.vetted.0 != lattice.len() || sent.vetted.1 != bundles) {
+            match sent.chains_ahead_of(lattice, None, true) {
+                Ok(chains) => put_first(&mut cx.actions, peer, chains),
+                Err(MustWait) => is_endorsed = false,
+            }
+        }
+        for &bundle in &bundles {
+            if sessions.endorse(peer, bundle, is_endorsed) {
+                cx.clock.wake_after(Timer::NextSlice);
+            }
+        }
+        sent.vetted = (lattice.len(), if is_endorsed { bundles } else { Vec::new() });
+    }
+}
+
+fn put_first(actions: &mut Vec<Action>, ledger: Peer, rivals: Vec<Evidence>) {
+    actions.splice(..0, rivals.into_iter().map(|chain| Action::Send(ledger, GatewayMessage::Rival(chain).into())));
 }
 
 /// Puts the rivals of any losers in the messages for the ledger ahead of those messages.

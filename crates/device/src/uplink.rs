@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
+use kestrel_sync::gossip;
 
-use crate::{Device, Halt, SettlementReport, SettlementState};
+use crate::full::Full;
+use crate::message::is_short;
+use crate::{Action, Context, Device, GatewayMessage, Halt, Message, SettlementReport, SettlementState};
 
 /// A link between a gateway and the ledger, seen from either end.
 #[derive(Debug, Clone, Copy)]
@@ -45,6 +48,20 @@ impl Halt {
             _ if report.awaits_notaries() => Some(Self::AwaitsNotaries),
             _ if !report.awaited_gateways.is_empty() => Some(Self::AwaitsGateways),
             _ => None,
+        }
+    }
+}
+
+/// A gateway that is uploading keeps about ten seconds of pieces queued in the bulk lane. New payments must not wait behind those.
+pub(crate) fn put_runs_ahead_of_pieces<D: Disk>(full: &Full<D>, cx: &mut Context<D>) {
+    for action in &mut cx.actions {
+        if let Action::Send(peer, message) = action
+            && let Message::Gossip(gossip::Message::Runs(answers)) = message
+            && cx.neighbours.get(peer).is_some_and(|neighbour| neighbour.key == *full.lattice.network().ledger())
+            && full.sessions.is_uploading_to(*peer)
+            && is_short(answers)
+        {
+            *message = GatewayMessage::Runs(std::mem::take(answers)).into();
         }
     }
 }

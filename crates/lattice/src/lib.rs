@@ -22,6 +22,7 @@ mod keys;
 mod network;
 pub mod plain;
 mod posting;
+mod ref_ranges;
 mod registrar;
 mod rule;
 mod run;
@@ -41,6 +42,7 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
+pub use ref_ranges::RefRanges;
 pub use registrar::{Certificate, KioskTerms};
 pub use rule::{
     BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, Forcing, HeadKey,

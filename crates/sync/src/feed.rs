@@ -6,7 +6,9 @@
 //!
 //! On a circuit or an uplink, a backlog of some minutes comes this way too, in *steps*. Each node passes a step on as soon as
 //! it counts, where a session would take several round trips at each level of the tree. See `journal/healing.md`.
+//! So do the checkpoints of a backlog of any length, on any link, if the subscriber holds its blocks.
 
+mod backlog;
 mod delta;
 mod pace;
 mod past;
@@ -16,9 +18,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED, Ref};
+use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED, Ref, RefRanges};
 use serde::{Deserialize, Serialize};
 
+use self::backlog::{BacklogStep, BacklogSteps};
 use self::pace::Pace;
 use self::steps::{SharedSteps, Step};
 use crate::bundle::{self, Draft};
@@ -73,6 +76,7 @@ pub struct Feed {
     packed: BTreeMap<(u64, Form), Message>,
     packed_to: u64,
     shared_steps: SharedSteps,
+    backlog_steps: BacklogSteps,
     left_behind: Vec<Peer>,
     /// When a push last made a checkpoint count, and the silence after it that shows that they have stopped.
     fed_at: Option<(Duration, Timer)>,
@@ -99,6 +103,8 @@ struct Link {
     was_source: bool,
     /// Its count when it was last found too far behind for a push, unless one has brought it level since.
     left_at: Option<u64>,
+    /// The blocks that large bundles have brought here, and that it holds too.
+    held: RefRanges,
     /// When subscribing to it last came to nothing. Anybody can claim to be ahead.
     failed_at: Option<Duration>,
     pace: Pace,
@@ -131,9 +137,21 @@ impl Source {
 impl Feed {
     /// A feed with no peers.
     pub fn new(role: Role) -> Self {
-        let (links, source, behind, packed, packed_to, left_behind, fed_at, gossiped, mark, out) = Default::default();
-        let shared_steps = SharedSteps::default();
-        Self { role, links, source, behind, packed, packed_to, shared_steps, left_behind, fed_at, gossiped, mark, out }
+        Self {
+            role,
+            links: BTreeMap::new(),
+            source: None,
+            behind: None,
+            packed: BTreeMap::new(),
+            packed_to: 0,
+            shared_steps: SharedSteps::default(),
+            backlog_steps: BacklogSteps::default(),
+            left_behind: Vec::new(),
+            fed_at: None,
+            gossiped: 0,
+            mark: (0, Duration::ZERO),
+            out: Vec::new(),
+        }
     }
 
     /// A link has come up.
@@ -155,7 +173,7 @@ impl Feed {
         let (source, is_admitted) = match (message, source) {
             (Message::Subscribe(subscription), _) => return link.subscribe(subscription),
             (Message::Push(after, bytes), Some(source)) if after <= counted => {
-                (source, bundle::admit_small(lattice, &bytes, 0).is_ok())
+                (source, bundle::admit_push(lattice, &bytes).is_ok())
             }
             (Message::Delta(after, bytes), Some(source)) if after <= counted => {
                 (source, admit_delta(lattice, after, &bytes))
@@ -167,6 +185,7 @@ impl Feed {
             }
             _ => return,
         };
+        self.backlog_steps.follow(lattice);
         let (form, now_counted) = (source.form(), lattice.last_checkpoint().0);
         source.full_pushes = if is_admitted { source.full_pushes.saturating_sub(1) } else { FULL_PUSHES };
         if now_counted > counted {
@@ -181,6 +200,13 @@ impl Feed {
     /// A peer has brought so many new blocks.
     pub fn note_brought(&mut self, peer: Peer, blocks: u32) {
         self.links.entry(peer).and_modify(|link| link.pace.note_brought(blocks));
+    }
+
+    /// Of the blocks that large bundles have brought here, a peer holds these. A push that was too large may fit without them.
+    pub fn note_held(&mut self, peer: Peer, blocks: RefRanges) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.held != blocks) {
+            (link.held, link.left_at) = (blocks, None);
+        }
     }
 
     /// Whether a peer's pushes have several checkpoints each.
@@ -204,6 +230,7 @@ impl Feed {
         if is_pushing && self.gossiped < lattice.len() && clock.expired(Timer::Gossiped, self.mark.1) {
             (self.gossiped, self.mark) = (self.mark.0, (lattice.len(), clock.now()));
         }
+        self.backlog_steps.follow(lattice);
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             self.push(clock, lattice, gossip, peer);
             gossip.withhold_tip(peer, self.is_waiting(peer));
@@ -247,7 +274,8 @@ impl Feed {
     }
 
     fn push(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, gossip: &Gossip, peer: Peer) {
-        let Some(Link { form, sent, bundled_to, left_at, pace, is_waiting, .. }) = self.links.get_mut(&peer) else {
+        let Some(Link { form, sent, bundled_to, left_at, held, pace, is_waiting, .. }) = self.links.get_mut(&peer)
+        else {
             return;
         };
         *is_waiting = false;
@@ -256,6 +284,17 @@ impl Feed {
         let wanted @ (after, form) = (theirs.max(*sent), *form);
         let is_ledger = self.role == Role::Ledger;
         // One that has been left behind is likely to have a bundle on its way.
+        if after < ours && left_at.is_none() && backlog::takes_steps(lattice, after, held) {
+            if after - theirs >= STEP_WINDOW {
+                return;
+            }
+            if let Some(BacklogStep { last, bundle }) = self.backlog_steps.after(lattice, after, held) {
+                // Like a delta, it is never sent twice. A copy would fail in the same way.
+                *sent = last;
+                self.out.push((peer, Message::Push(after, bundle)));
+                return clock.wake_after(Timer::NextSlice);
+            }
+        }
         let has_burst = is_ledger && left_at.is_none() && steps::exceeds_a_step(lattice, after);
         let is_stepping = has_burst || takes_steps(peer, is_ledger, ours.saturating_sub(after));
         let window = if peer.is_circuit() || is_stepping { STEP_WINDOW } else { WINDOW };

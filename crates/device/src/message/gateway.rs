@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::Evidence;
+use kestrel_sync::gossip::{Answer, Name};
 use serde::{Deserialize, Serialize};
 
 /// The most gateways in a message or in that file.
@@ -65,6 +66,8 @@ pub enum GatewayMessage {
     Unanchored(Evidence),
     /// From the ledger: these notaries remember my checkpoints. Remind me, if I forget them.
     Roster(EncodedRoster),
+    /// From a gateway that is uploading a bundle: the gossip's `Runs`, which would otherwise wait behind the pieces.
+    Runs(Vec<(Name, Answer)>),
 }
 
 /// Why nothing can become final. The ledger tells its gateways, so that every console can say it.

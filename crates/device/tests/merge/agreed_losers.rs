@@ -49,7 +49,7 @@ fn assert_no_loser_is_anchored(mut mesh: Mesh) {
 }
 
 /// Lets the ledger sign at every chance until all is final, and checks that none of these is.
-fn settle(mesh: &mut Mesh, losers: &[BlockId]) {
+pub fn settle(mesh: &mut Mesh, losers: &[BlockId]) {
     mesh.until(|mesh| {
         anchor(mesh);
         mesh.agrees() && mesh.phones[LEDGER].lattice().provisional() == 0
@@ -133,7 +133,7 @@ fn assert_late_rivals_win(backlog: &History, news: &History, uplink: Uplink) -> 
 }
 
 /// A rival that beats the first block which this person signed in `backlog` after `past`.
-fn lower_rival(past: &History, backlog: &History, who: u64) -> History {
+pub fn lower_rival(past: &History, backlog: &History, who: u64) -> History {
     let sent = backlog.blocks[past.blocks.len()..].iter().find(|(signer, ..)| *signer == who).unwrap().1;
     (1..).map(|cents| past.rivals(who, cents..cents + 1)).find(|rival| rival.heads[&who].hash < sent.hash).unwrap()
 }

@@ -13,6 +13,7 @@ mod slices;
 mod stale_bundles;
 mod stampede;
 mod uplinks;
+mod uploading;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

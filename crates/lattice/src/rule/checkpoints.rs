@@ -182,6 +182,12 @@ impl<S: BlockStore> Lattice<S> {
         Some(recent.range(recent.len().checked_sub(usize::try_from(wanted).ok()?)?..).flatten().copied())
     }
 
+    /// The blocks that one checkpoint anchored. It is empty if that is too far back to remember.
+    pub fn anchored_by(&self, number: u64) -> &[Ref] {
+        let age = self.last_checkpoint().0.checked_sub(number).and_then(|age| usize::try_from(age).ok());
+        age.and_then(|age| self.checkpoints.recent.anchored.iter().nth_back(age)).map_or(&[], Vec::as_slice)
+    }
+
     /// The heads that a checkpoint which counts has anchored, in no particular order. It seldom needs a block's hash.
     pub fn heads_anchored_by(&self, number: u64) -> Vec<Ref> {
         let (checkpoint, mut heads) = self.store.checkpoint_by_refs(self.checkpoints.counted[number as usize - 1]);

@@ -115,6 +115,8 @@ pub struct Lattice<S> {
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
     merge: Option<void::Merge>,
+    /// See [`Lattice::note_bulk`].
+    bulk: crate::RefRanges,
     minted: u64,
     settled_minted: u64,
     visits: u64,
@@ -195,6 +197,7 @@ impl<S: BlockStore> Lattice<S> {
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
             merge: None,
+            bulk: Default::default(),
             minted: 0,
             settled_minted: 0,
             visits: 0,

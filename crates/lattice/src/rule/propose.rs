@@ -3,16 +3,21 @@
 //! It anchors winners oldest first, each after the send that it claims, and each account only up to its first waiting
 //! send. So anchoring changes no verdict, and no payment is rejected merely because its money was slow to arrive.
 //! The exception is a waiting send that is *forced*: anchored all the same, and judged by the money that has come.
+//! Blocks that came in a large bundle go after the others, so that no new payment waits behind a backlog.
 //! A send that is rejected because its money has lost a fork waits until that fork is anchored: see `postpone`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Range;
 
 use super::lien::LateMoney;
 use super::order::CausalOrder;
 use super::postpone::Postponed;
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, LocalBody, Posting, Ref};
+
+/// A large bundle takes a range for each 25,000 blocks at most, so these cover a month of trade.
+const MOST_BULK_RANGES: usize = 4096;
 
 /// The content of a checkpoint that would count at once.
 #[derive(Debug, Default)]
@@ -45,6 +50,12 @@ pub enum Forcing {
 }
 
 impl<S: BlockStore> Lattice<S> {
+    /// Says that these blocks, which are the latest, came in a large bundle. A restart forgets that.
+    pub fn note_bulk(&mut self, blocks: Range<u32>) {
+        self.bulk.push(blocks);
+        self.bulk.keep_last(MOST_BULK_RANGES);
+    }
+
     /// Proposes up to `most` winners that are not anchored yet, and forces none.
     pub fn propose(&self, most: usize) -> Proposal {
         self.propose_forcing(most, |_| Forcing::NotYet)
@@ -96,16 +107,17 @@ impl<S: BlockStore> Lattice<S> {
         }
 
         // In a backlog most accounts get no turn, so where an account must stop is worked out only at its first.
-        let first_turn = |&account| Some(Reverse((*self.unanchored(account).first()?, None)));
+        let turn = |at: Ref, end: Option<u32>| Reverse((self.bulk.contains(at), at, end));
+        let first_turn = |&account| Some(turn(*self.unanchored(account).first()?, None));
         let mut turns: BinaryHeap<_> = self.unanchored.iter().filter_map(first_turn).collect();
         while order.len() < most
-            && let Some(Reverse((at, end))) = turns.pop()
+            && let Some(Reverse((_, at, end))) = turns.pop()
         {
             let record = self.record(at);
             let end = end.unwrap_or_else(|| self.decided_height(record.account).min(postponed.limit(record.account)));
             order.extend_to(record.account, end.min(record.seq + 1), most);
             let next = order.height(record.account);
-            turns.extend(self.winner(record.account, next).filter(|_| next < end).map(|at| Reverse((at, Some(end)))));
+            turns.extend(self.winner(record.account, next).filter(|_| next < end).map(|at| turn(at, Some(end))));
         }
 
         let heads = order.heads().map(|head| self.id(head)).collect();

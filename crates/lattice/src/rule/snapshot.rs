@@ -75,6 +75,7 @@ impl<S: BlockStore> Lattice<S> {
             repeats: _,
             late_proofs: _,
             merge: _,
+            bulk: _,
             snapshotting,
         } = self;
         assert!(to_review.is_empty() && rewound.is_empty(), "a snapshot is of a lattice that is up to date");

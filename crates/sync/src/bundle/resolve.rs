@@ -18,6 +18,15 @@ pub struct Decoded(pub(super) Contents);
 #[derive(Debug)]
 pub struct Resolved(pub(super) Graph);
 
+/// Which block a short name means at a place that has rivals here. The packer knew of none there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Guess {
+    /// The first that arrived, since the others have come since.
+    First,
+    /// The winner, since the others were kept from the ledger.
+    Winner,
+}
+
 impl Decoded {
     /// Reads any bytes, in memory that is bounded by their number.
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
@@ -31,6 +40,10 @@ impl Decoded {
 
     /// Looks up what the bundle builds on. The result is good for this lattice only, however much that grows.
     pub fn resolve(self, lattice: &Lattice<impl BlockStore>) -> Result<Resolved, Error> {
+        self.resolve_by(lattice, Guess::First)
+    }
+
+    pub(super) fn resolve_by(self, lattice: &Lattice<impl BlockStore>, guess: Guess) -> Result<Resolved, Error> {
         let mut accounts = accounts(lattice, &self.0.table)?;
         for signer in signers(&self.0) {
             let Account { key, here, .. } = &mut accounts[signer as usize];
@@ -53,6 +66,7 @@ impl Decoded {
         } = self.0;
         let mut finder = Finder {
             lattice,
+            guess,
             accounts: &accounts,
             opens: &opens,
             first_open: known.len(),
@@ -131,6 +145,7 @@ fn signers(contents: &Contents) -> impl Iterator<Item = u32> {
 
 struct Finder<'a, S> {
     lattice: &'a Lattice<S>,
+    guess: Guess,
     accounts: &'a [Account],
     opens: &'a [Enrolment],
     first_open: usize,
@@ -156,7 +171,10 @@ impl<S: BlockStore> Finder<'_, S> {
 
     fn first(&mut self, place: Place) -> Option<Outside> {
         let (lattice, account) = (self.lattice, self.accounts[place.account as usize].here?);
-        let first = || lattice.at_seq(account, place.seq).min();
+        let first = || match self.guess {
+            Guess::First => lattice.at_seq(account, place.seq).min(),
+            Guess::Winner => lattice.winner(account, place.seq),
+        };
         let at = if lattice.is_forked(account) { *self.firsts.entry(place).or_insert_with(first) } else { first() }?;
         Some(Outside { place, hash: lattice.record(at).hash, here: Some(at) })
     }

@@ -17,6 +17,9 @@ const MOST_HEADS: usize = 1 << 21;
 pub(crate) struct NextCheckpoints {
     /// It ends once they anchor so many blocks that the peer is missing.
     most: usize,
+    /// Or once they have so many heads, or are so many.
+    most_heads: usize,
+    most_checkpoints: usize,
     blocks: Vec<Ref>,
     /// A bit for each block below the mark: it is one of `blocks`.
     taken: Vec<u64>,
@@ -32,7 +35,13 @@ impl NextCheckpoints {
     pub fn new(missing: &MissingSet, most: usize) -> Self {
         let taken = vec![0; missing.mark.div_ceil(u64::BITS) as usize];
         let (blocks, sources, accounts, chain, checkpoints, heads) = Default::default();
-        Self { most, blocks, taken, sources, accounts, chain, checkpoints, heads }
+        let (most_heads, most_checkpoints) = (MOST_HEADS, usize::MAX);
+        Self { most, most_heads, most_checkpoints, blocks, taken, sources, accounts, chain, checkpoints, heads }
+    }
+
+    /// It also ends at the first signature after so many heads, or so many checkpoints.
+    pub fn within(self, most_heads: usize, most_checkpoints: usize) -> Self {
+        Self { most_heads, most_checkpoints, ..self }
     }
 
     /// Reads about `slice` more blocks, and returns the part of `missing` that it has found once that is all.
@@ -58,7 +67,8 @@ impl NextCheckpoints {
             self.checkpoints += 1;
             self.heads += 1 + resolved.held.len();
             let may_end = self.chain.is_closed() && lattice.network().may_end_chain(resolved.checkpoint.number);
-            if may_end && (self.blocks.len() >= self.most || self.heads >= MOST_HEADS) {
+            let has_enough_heads = self.heads >= self.most_heads || self.checkpoints >= self.most_checkpoints;
+            if may_end && (self.blocks.len() >= self.most || has_enough_heads) {
                 break;
             }
         }

@@ -7,6 +7,9 @@
 //! Every relay on a circuit pays for what crosses it. So while checkpoints flow, circuits that lead away from the ledger have
 //! every block deferred, however small the mesh is. The circuit towards the ledger gets new blocks unasked, since it is long, and
 //! its far end seldom has them. To announce them and be asked would cross it three times.
+//!
+//! A peer that is catching up in bulk is told of nothing. But the ledger is still told of the new blocks in accounts that are not
+//! part of the backlog, or none would become final for as long as that takes to upload.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -51,6 +54,8 @@ struct Link {
     role: Role,
     /// The blocks that it has yet to be told of, with their hops.
     queue: BTreeMap<Ref, u8>,
+    /// Those of them that wait for its hold to end.
+    held_back: BTreeMap<Ref, u8>,
     /// On a circuit, the blocks that are left to the feed, each with its hops and the time at which it came. Oldest first.
     left_to_feed: VecDeque<(Ref, u8, Duration)>,
     /// Some of the queued blocks are on their way to the ledger or to their payee, or show a fork.
@@ -80,10 +85,21 @@ impl Announcer {
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address, role: Role) {
-        let (queue, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced) = Default::default();
+        let (queue, held_back, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced) = Default::default();
         let uploads = if role == Role::Ledger { Some(Uploads::default()) } else { None };
-        let link =
-            Link { address, role, queue, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced, uploads };
+        let link = Link {
+            address,
+            role,
+            queue,
+            held_back,
+            left_to_feed,
+            is_urgent,
+            is_on_hold,
+            told_at,
+            counted,
+            is_paced,
+            uploads,
+        };
         self.links.insert(peer, link);
     }
 
@@ -100,6 +116,7 @@ impl Announcer {
     pub fn cancel(&mut self, peer: Peer, at: Ref, name: &Name) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.queue.remove(&at);
+        link.held_back.remove(&at);
         if let (Some(uploads), Name::Short { .. }) = (&mut link.uploads, name) {
             uploads.note_duplicate();
         }
@@ -116,7 +133,12 @@ impl Announcer {
     }
 
     pub fn drop_held(&mut self, peer: Peer) {
-        self.links.get_mut(&peer).into_iter().filter(|link| link.is_on_hold).for_each(|link| link.queue.clear());
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_on_hold) {
+            link.held_back.clear();
+            if link.uploads.is_none() {
+                link.queue.clear();
+            }
+        }
     }
 
     pub fn is_paced(&self, peer: Peer) -> bool {
@@ -163,7 +185,12 @@ impl Announcer {
                 _ => Timer::Announce,
             };
             let has_company = has_new_tip && (is_wide || link.is_paced);
-            if link.queue.is_empty() || link.is_on_hold {
+            if link.is_on_hold {
+                link.set_aside_backlog(lattice);
+            } else {
+                link.queue.append(&mut link.held_back);
+            }
+            if link.queue.is_empty() {
                 continue;
             }
             if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
@@ -221,10 +248,16 @@ impl Announcer {
 
 impl Link {
     fn add(&mut self, at: Ref, hops: u8, is_urgent: bool) {
-        if self.queue.len() < BACKLOG {
+        if self.queue.len() + self.held_back.len() < BACKLOG {
             self.queue.insert(at, hops);
             self.is_urgent |= is_urgent;
         }
+    }
+
+    /// Leaves in the queue only what may pass a hold.
+    fn set_aside_backlog(&mut self, lattice: &Lattice<impl BlockStore>) {
+        let must_wait = |at: &Ref, _: &mut u8| !self.uploads.as_ref().is_some_and(|it| it.may_pass_hold(lattice, *at));
+        self.held_back.extend(self.queue.extract_if(.., must_wait));
     }
 
     /// Queues the blocks that the feed has not brought in time, or all that were left to it if checkpoints have stopped.
@@ -266,6 +299,7 @@ impl Link {
         // A bundle is the cheaper way for a backlog, and a peer asks for one if it hears of many blocks.
         let is_unasked = is_unasked && heads.len() <= WINDOW && names.is_empty();
         for (hops, at) in heads {
+            self.uploads.iter_mut().for_each(|uploads| uploads.note_announced(lattice, at));
             let id = lattice.id(at);
             let name = Name::short(&id, blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0]);
             if is_unasked {

@@ -1,21 +1,27 @@
-//! Sending the ledger a block without announcing it first.
+//! Sending the ledger a block without announcing it first, or while it is taking in a backlog.
 //!
-//! That saves two datagrams and a round trip of the satellite. But several gateways in one mesh would each send every block.
+//! The first saves two datagrams and a round trip of the satellite. But several gateways in one mesh would each send every block.
 //! So a gateway does it only while the ledger has lately wanted far more of its blocks than it has turned out to hold.
 
-use kestrel_lattice::{BlockStore, Lattice, Ref};
+use std::collections::BTreeMap;
 
-use super::{Form, Name, Want};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
+
+use super::{BACKLOG, Form, Name, Want};
 
 /// A block that the ledger has asked for earns one point, up to this many.
 const MOST_POINTS: u32 = 16;
 /// One that it held already costs so many, which is also what it takes to send any unasked.
 const DUPLICATE: u32 = 8;
+/// A block passes the ledger's hold only if it brings no more blocks than this, with those that lead to it.
+const LONGEST_PAST_HOLD: usize = 8;
 
 /// How well one gateway's uploads have been received.
 #[derive(Default)]
 pub(super) struct Uploads {
     points: u32,
+    /// The last block of each account that the ledger has been told of. Those that are anchored are forgotten now and then.
+    announced: BTreeMap<Acct, Ref>,
 }
 
 impl Uploads {
@@ -29,6 +35,23 @@ impl Uploads {
 
     pub fn are_welcome(&self) -> bool {
         self.points >= DUPLICATE
+    }
+
+    pub fn note_announced(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) {
+        if self.announced.len() == BACKLOG {
+            self.announced.retain(|_, at| !lattice.is_anchored(*at));
+            if self.announced.len() > BACKLOG / 2 {
+                self.announced.clear();
+            }
+        }
+        self.announced.insert(lattice.fields(at).account, at);
+    }
+
+    /// Whether the ledger has nearly all that leads to a block, so that the gossip would fetch no part of a backlog for it.
+    pub fn may_pass_hold(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
+        let account = lattice.fields(at).account;
+        let is_at_ledger = |at: Ref| lattice.is_anchored(at) || self.announced.get(&account) == Some(&at);
+        !lattice.is_forked(account) && lattice.lineage(at).take(LONGEST_PAST_HOLD + 1).any(is_at_ledger)
     }
 }
 

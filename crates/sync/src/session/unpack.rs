@@ -23,6 +23,12 @@ pub(super) struct Incoming {
     pub capped: Vec<Address>,
 }
 
+impl Incoming {
+    pub fn transfer(&self) -> Option<BundleId> {
+        if let Origin::Transfer(id, _) = self.origin { Some(id) } else { None }
+    }
+}
+
 pub(super) enum Origin {
     Inline(Peer),
     Transfer(BundleId, #[expect(dead_code, reason = "it is held, and not read")] Permit),

@@ -143,7 +143,7 @@ impl<D: PieceStore> Transfers<D> {
                 Interest::Fetch if !swarm.is_solicited() && self.has_failed(clock, swarm, Timer::BundleMemory) => {
                     Interest::Ignore
                 }
-                Interest::Fetch if !swarm.is_solicited() && self.role.anchors() => Interest::Ignore,
+                Interest::Fetch if swarm.needs_endorsement() && swarm.endorsed_slices().is_none() => Interest::Ignore,
                 Interest::Fetch if is_duplicate() => Interest::Wait,
                 Interest::Serve if has_rest() && is_duplicate() => Interest::Wait,
                 interest => interest,

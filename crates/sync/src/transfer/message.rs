@@ -22,6 +22,8 @@ pub enum Message {
     Want(BundleId, u32),
     /// The answer.
     Piece(BundleId, u32, Vec<u8>),
+    /// I have admitted so many of this bundle's slices. To the ledger: whether you may fetch it, and admit those slices too.
+    Slices(BundleId, Slices),
 }
 
 impl Message {
@@ -29,9 +31,17 @@ impl Message {
         match self {
             Self::Manifest(manifest, ..) => manifest.id(),
             Self::State(id, ..) | Self::WantManifest(id) | Self::Piece(id, ..) => *id,
-            Self::Coming(id, _) | Self::Have(id, _) | Self::Want(id, _) => *id,
+            Self::Coming(id, _) | Self::Have(id, _) | Self::Want(id, _) | Self::Slices(id, _) => *id,
         }
     }
+}
+
+/// How far a device has got with a bundle's slices.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slices {
+    pub(super) admitted: u8,
+    /// From a gateway to the ledger: I have sent you the rival of each loser in those slices.
+    pub(super) is_endorsed: bool,
 }
 
 /// What one bundle is to one device. It comes with the pieces that the device holds, unless that is all of them.

@@ -12,11 +12,13 @@
 //! | `schedule` | which piece to ask of whom |
 //! | `file`, `pieces` | pieces on disk, and sets of them |
 //! | `carried` | bundles that cross light wallets |
+//! | `forwarding` | bundles that a gateway passes on to the ledger |
 //! | `queries` | what the sessions need to know |
 
 mod carried;
 mod catalogue;
 mod file;
+mod forwarding;
 mod manifest;
 mod message;
 mod pieces;
@@ -33,10 +35,11 @@ pub(crate) use carried::{Duty, LARGEST_CARRIED, Label, Mark};
 use catalogue::Failure;
 pub use file::{HEAVY, PieceStore};
 use file::{Memo, PieceFile};
+pub use forwarding::Forwardable;
 use kestrel_lattice::{Address, BlockStore, Lattice};
 pub use manifest::{BundleId, LARGEST, Manifest, PIECE, SignedBundle};
 use message::Interest;
-pub use message::{Message, PeerState};
+pub use message::{Message, PeerState, Slices};
 pub use pieces::Pieces;
 pub use queries::{Fate, Progress, Upload};
 pub(crate) use sketch::ShortId;
@@ -178,6 +181,10 @@ impl<D: PieceStore> Transfers<D> {
                     return self.choose(clock, lattice);
                 }
             }
+            Message::Slices(_, slices) => {
+                swarm.members.entry(peer).or_default().slices = slices;
+                return self.choose(clock, lattice);
+            }
             Message::WantManifest(_) => swarm.send_manifest(peer, &mut self.out),
             Message::Coming(_, piece) | Message::Have(_, piece) | Message::Want(_, piece) if piece >= pieces => {}
             Message::Coming(_, piece) => swarm.hear_coming(clock, peer, piece, &mut self.out),
@@ -215,6 +222,7 @@ impl<D: PieceStore> Transfers<D> {
                 Review { at: clock.now(), blocks: lattice.len(), next_timer: timers.wake_at(), is_stale: false };
             timers.wake_at().into_iter().for_each(|at| _ = clock.reached(at));
         }
+        self.tell_neighbours_of_slices(lattice);
         self.sync_carried(clock);
         std::mem::take(&mut self.out)
     }

@@ -54,7 +54,9 @@ impl<D: PieceStore> Transfers<D> {
     /// true, so that counts only for a while. A session then shows what the peer really has.
     pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
         let waiting_since = self.links.get(&peer).and_then(|link| link.waiting_since);
+        let is_forwarded = |swarm: &Swarm| swarm.interest.needs() && swarm.is_next_slice_endorsed_by(peer);
         self.needed_from(peer).any(|swarm| swarm.is_whole_at(peer))
+            || self.swarms.values().any(is_forwarded)
             || self.is_brought_by_others(clock, peer)
                 && waiting_since.is_none_or(|since| !clock.expired(Timer::OthersBundle, since))
     }
@@ -92,7 +94,7 @@ impl<D: PieceStore> Transfers<D> {
         })
     }
 
-    /// What this peer is fetching, or has fetched and has yet to admit.
+    /// What this peer is fetching, or has fetched and has yet to admit. A bundle that is forwarded to it is left out.
     pub fn uploads_to(&self, peer: Peer) -> Vec<Upload> {
         let is_fetched = |swarm: &&Swarm| match swarm.interest_of(peer) {
             Some(interest) => interest == Interest::Fetch,
@@ -100,6 +102,7 @@ impl<D: PieceStore> Transfers<D> {
             None => swarm.members.get(&peer).is_some_and(|member| member.served > 0),
         };
         let ours = self.swarms.values().filter(|swarm| swarm.interest == Interest::Serve);
+        let ours = ours.filter(|swarm| swarm.members.get(&peer).is_none_or(|member| member.told_slices.is_none()));
         ours.filter(is_fetched).map(|swarm| Upload { id: swarm.file.id, mark: swarm.file.memo.packed_at }).collect()
     }
 
@@ -134,13 +137,11 @@ impl<D: PieceStore> Transfers<D> {
         self.links.keys().copied().filter(move |other| *other != peer && alike.iter().any(|it| it.is_whole_at(*other)))
     }
 
-    /// The peers who say that they have this bundle's blocks.
+    /// The peers who say that they have the blocks of this bundle's next slice.
     pub fn holders(&self, id: BundleId) -> Vec<Peer> {
-        let states = self.swarms.get(&id).into_iter().flat_map(Swarm::states);
-        states
-            .filter(|(peer, state)| state.interest == Interest::Serve && !self.links[peer].is_light)
-            .map(|(peer, _)| peer)
-            .collect()
+        let Some(swarm) = self.swarms.get(&id) else { return Vec::new() };
+        let peers = swarm.members.keys().copied();
+        peers.filter(|peer| swarm.is_next_slice_held_by(*peer) && !self.links[peer].is_light).collect()
     }
 
     /// Whether a bundle is arriving steadily from full nodes.

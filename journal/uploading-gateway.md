@@ -1,0 +1,55 @@
+# A gateway that uploads a backlog
+
+## The problem
+A valley that has been cut off for three days meets one that has a gateway. At full size the gateway then counted no checkpoint for 13 minutes, so its own valley had finality only by queries.
+The returning valley was final after 1,127 s. The aims are a gateway under 60 s behind, new payments final in 15 s at p99, and 750 s.
+
+## The causes
+1. **The backlog went up in rounds.** Each began once a slice had crossed the bridge, with a reconciliation and a new bundle, while the uplink was idle.
+2. **The feed could not carry its checkpoints.** A push has the blocks too, and one checkpoint of a backlog anchors 20,000. That left a session, and none starts during an upload.
+3. **The ledger anchored oldest first,** so a new payment waited behind each slice.
+4. **The ledger had paused the gateway's gossip,** and a short answer would have waited behind ten seconds of pieces.
+
+## What was built
+| | Change | Where |
+|---|---|---|
+| Forwarding | The ledger fetches the bundle that crosses the bridge, piece by piece, as any neighbour of the gateway would. | `sync/src/transfer/forwarding.rs` |
+| Bare heads | A push leaves out the blocks of a large bundle that the subscriber has admitted too. | `sync/src/feed/backlog.rs` |
+| New blocks first | The ledger gives the blocks of large bundles the last turn. | `lattice/src/rule/propose.rs` |
+| Gossip past the pause | Only for an unforked account in which the ledger lacks at most eight blocks. | `sync/src/gossip/upload.rs` |
+| Runs ahead of pieces | They take the urgent lane during an upload. | `device/src/uplink.rs` |
+
+### Agreed losers
+The ledger [had been forbidden](agreed-losers.md) to fetch a bundle that was packed for somebody else, since that may have a loser whose rival it lacks. It may now fetch one while a gateway endorses it.
+It admits a slice only after that gateway has admitted it, and has sent the winner of every fork that is open there. Both messages take one lane, so the winners arrive first.
+A slice has whole accounts, and so both sides of any fork within the bundle. With over 16 open forks, or a winner's chain of over 32 KB, the gateway ends its endorsement, and packs a bundle as before.
+So forwarding does not help if both valleys were cut off and forked against each other. A rival that the ledger has anchored is not open, so it helps in the case that we measure.
+
+### Options that were not built
+| Option | Why not |
+|---|---|
+| Pack each slice again for the ledger, with no reconciliation in between | The uplink is the limit, and would be idle until the first slice had crossed: 99 s, measured. |
+| The ledger holds back the losers of a slice itself | A segment runs on through a fork, so the admission would have to split it. The gateway also knows rivals that are not in the bundle. |
+| Guess that a subscriber holds every old block | Each gateway that does not would be sent steps that fail, and one that was a second late would be left to a session. |
+| The subscriber asks for the blocks that a step has left out | That is a round trip of the satellite for each step, since other gateways' payments are in nearly all of them. |
+
+## Each change by itself, on virtual time
+`merge/uploading.rs` has 120,000 blocks in six slices, a bridge of 4 KB/s and an uplink of 2 KB/s. The ledger anchors 1,500 blocks a second. Each row is one deterministic run.
+
+| | The valley is final (floor: 251 s) | The gateway is behind, at most | The slowest new payment |
+|---|---|---|---|
+| None of the five | 504 s | 92 s | 424 s |
+| All five | **261 s** | **0.2 s** | **1.2 s** |
+| Without forwarding | 300 s | 1.1 s | 1.2 s |
+| Without bare heads | 323 s | 59 s | 58 s |
+| Without new blocks first | 262 s | 0.2 s | 13 s |
+| Without gossip past the pause | 263 s | 0.5 s | 225 s |
+| Without runs ahead of pieces | 266 s | 0.3 s | 11 s |
+
+With the endorsement given unchecked, 3,378 agreed losers became final in `no_loser_is_anchored_from_a_forwarded_bundle…`.
+The first version of the test had the gateway's owner pay, and the last two changes then gained nothing: the ledger is that owner's witness, and so gets each block directly.
+
+## The question for a larger machine
+At full size, does the ledger sign a slice's checkpoints faster than the downlink carries their heads, so that new payments still wait over 15 s? What does each change gain there?
+A run takes over a quarter of an hour, and the ledger's speed matters, so it needs cores that run nothing else.
+The same machine is to answer two more questions that depend on the size: what would roll-ups save in today's format, and which part of a plain merge has the 230 KB that [nobody has explained](cost-of-the-right-answers.md)?
