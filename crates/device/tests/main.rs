@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod batches;
+mod boat;
 mod closing;
 mod debts;
 mod golden;

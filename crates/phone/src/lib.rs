@@ -11,6 +11,7 @@
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
 //! | `error`, `text` | why a call has no answer, and how answers are written as JSON |
 //! | `code` | what one phone shows to another's camera |
+//! | [`boat`] | writing and reading a file for a full node that no link reaches |
 //! | `peers` | the peers that the host finds and loses, and its radio's datagrams |
 //! | `driver`, `awake` | the device's thread, and measuring work |
 //! | `gate`, `restore` | who may link to this device |
@@ -19,6 +20,7 @@
 mod advice_changes;
 pub mod atomic_file;
 mod awake;
+pub mod boat;
 mod calls;
 pub mod code;
 pub mod contest;

@@ -15,6 +15,7 @@ mod missing_set;
 mod parallel;
 pub mod reconcile;
 mod request;
+pub mod series;
 pub mod session;
 mod timer;
 pub mod transfer;

@@ -31,7 +31,7 @@ const MOST_GIVEN_BACK: Duration = Duration::from_hours(12);
 pub(super) struct LagWatch {
     pub lag: Lag,
     /// Its last checkpoint at the last review.
-    counted: u64,
+    pub counted: u64,
     /// Whether a large bundle has come whole since the last review.
     pub has_bundle: bool,
     /// The number of a state root whose checkpoint does not count yet, and since when it has held that.

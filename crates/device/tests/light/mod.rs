@@ -32,7 +32,7 @@ mod hamlet;
 mod history;
 mod large_proofs;
 mod late_blocks;
-mod ledger_key;
+pub mod ledger_key;
 mod light_witness;
 mod limits;
 mod losses;

@@ -7,6 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { languageButtons, loadTexts, t } from "../common/text.js";
+import { boat } from "./boat.js";
 import { books } from "./books.js";
 import { cash } from "./cash.js";
 import { closings } from "./closings.js";
@@ -23,8 +24,8 @@ import { spend } from "./spend.js";
 import { signIn, signOutButton, staff } from "./staff.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books, cash, staff };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "cash", "kiosks", "closings", "compensation", "books", "staff", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, boat, books, cash, staff };
+const TABS = { ledger: [], gateway: ["overview", "boat"], registrar: ["overview", "enrol", "boat"], agency: ["overview", "households", "grants", "cash", "kiosks", "boat", "closings", "compensation", "books", "staff", "enrol"] };
 const PARENTS = { spend: "overview", household: "households" };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));

@@ -1,5 +1,6 @@
 //! The console of the agency, the ledger and a kiosk, and the calls behind it.
 
+mod boat;
 mod books;
 mod cash_out;
 mod closings;
@@ -71,6 +72,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         gateways,
         office: books::Office::new(config),
         key_file: config.key_file.clone(),
+        boat: boat::Boat::new(&config.data),
         cash: Arc::default(),
         shelf: periods::Shelf::new(&config.data),
         sessions: staff::Sessions::default(),
@@ -94,6 +96,9 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(programmes::list_mints, mint::mint))
         .routes(routes!(enrol::list, enrol::enrol))
         .routes(routes!(enrol::kiosk_list))
+        .routes(routes!(boat::status))
+        .routes(routes!(boat::write))
+        .routes(routes!(boat::read))
         .routes(routes!(households::one, households::correct))
         .routes(routes!(households::decide))
         .routes(routes!(households::grants_file))
@@ -162,6 +167,7 @@ struct Console {
     forged_blocks: u32,
     gateways: gateways::Watch,
     office: Arc<books::Office>,
+    boat: boat::Boat,
     cash: Arc<cash_out::Cash>,
     shelf: Arc<periods::Shelf>,
     sessions: staff::Sessions,

@@ -1,5 +1,6 @@
 //! Every reader of a peer's, a disk's or a client's bytes. A target panics if it finds a fault.
 
+mod boat;
 mod books;
 mod circuit;
 mod code;
@@ -29,7 +30,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 35] = [
+pub const TARGETS: [Target; 36] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -65,6 +66,7 @@ pub const TARGETS: [Target; 35] = [
     Target { name: "console", run: http::console, seeds: http::console_seeds },
     Target { name: "guard", run: disk::guard, seeds: disk::guard_seeds },
     Target { name: "notary-pieces", run: notaries::pieces, seeds: notaries::piece_seeds },
+    Target { name: "boat-file", run: boat::file, seeds: boat::seeds },
 ];
 
 impl Target {

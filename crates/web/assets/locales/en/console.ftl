@@ -526,6 +526,37 @@ certificate = Certificate
 certificate-show = Show its code
 certificate-means = Let a new kiosk reach the ledger once before it leaves.
 
+## Boat files
+
+tab-boat = Boat
+boat-read-title = Read the boat’s files
+boat-read-means = A file brings payments, grants and new households from a place that has no link to here. Reading one again does no harm.
+boat-files = Files from the memory stick
+boat-read = Read them
+boat-news = { $file } is read. New blocks: { $blocks }. New checkpoints: { $checkpoints }.
+boat-no-news = { $file } has no new payment. It has been read before, or a later file has.
+boat-more = Its writer had more than fits a file. Send it a file from here, and read the answer.
+boat-list-for-agency = Its list of households is only for the agency, so read it there too.
+boat-write-title = Save a file for the boat
+boat-write-means = It has every payment that is not settled yet, and a kiosk’s list of households. If it is lost, the next file has it all again.
+boat-write-means-agency = It has all that the nodes below lacked when they wrote their last files. Pay the round first, and wait until it is final.
+boat-write = Save the file
+boat-write-for = Save one for it
+boat-written = Now copy that file to a memory stick for the boat.
+boat-no-writers = No file has been read here yet.
+column-boat-writer = File read from
+column-boat-checkpoint = Its last checkpoint
+problem-boat-not-a-file = That is not a boat file.
+problem-boat-version = That file was written by another version of Kestrel.
+problem-boat-too-large = That is larger than any boat file, which has at most 1 GiB.
+problem-boat-damaged = That file is damaged or cut short. Copy it again, or have a new one written.
+problem-boat-other-network = That file is from another network.
+problem-boat-forged = That file is whole, but a signature or a part of it is false.
+problem-boat-gap = That file starts after checkpoint { $number }, which this node lacks. Send its writer a file from here, and read the answer.
+problem-boat-replaced-key = That file rests on a ledger key that has been replaced. Send its writer a file from here.
+problem-boat-busy = This node is busy with another file or a large merge. Try again when that has ended.
+problem-boat-no-room = This node’s disk is full. Make room, and try again.
+
 ## Reports and backups
 
 tab-books = Reports

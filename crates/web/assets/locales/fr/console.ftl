@@ -526,6 +526,37 @@ certificate = Certificat
 certificate-show = Afficher son code
 certificate-means = Laissez un nouveau kiosque joindre le grand livre une fois avant son départ.
 
+## Boat files
+
+tab-boat = Bateau
+boat-read-title = Lire les fichiers du bateau
+boat-read-means = Un fichier apporte les paiements, les aides et les nouveaux ménages d’un lieu sans liaison avec ici. Le relire est sans danger.
+boat-files = Fichiers de la clé USB
+boat-read = Les lire
+boat-news = { $file } est lu. Nouveaux blocs : { $blocks }. Nouveaux points de contrôle : { $checkpoints }.
+boat-no-news = { $file } ne contient aucun nouveau paiement. Il a déjà été lu, ou un fichier plus récent l’a été.
+boat-more = Son auteur en avait plus qu’un fichier n’en contient. Envoyez-lui un fichier d’ici, puis lisez sa réponse.
+boat-list-for-agency = Sa liste des ménages est réservée à l’agence : lisez-le aussi là-bas.
+boat-write-title = Enregistrer un fichier pour le bateau
+boat-write-means = Il contient tous les paiements pas encore réglés et, pour un kiosque, sa liste des ménages. S’il se perd, le suivant contient tout à nouveau.
+boat-write-means-agency = Il contient tout ce qui manquait aux nœuds ci-dessous quand ils ont écrit leur dernier fichier. Versez d’abord les aides, et attendez qu’elles soient définitives.
+boat-write = Enregistrer le fichier
+boat-write-for = En enregistrer un pour lui
+boat-written = Copiez maintenant ce fichier sur une clé USB pour le bateau.
+boat-no-writers = Aucun fichier n’a encore été lu ici.
+column-boat-writer = Fichier lu de
+column-boat-checkpoint = Son dernier point de contrôle
+problem-boat-not-a-file = Ce n’est pas un fichier pour le bateau.
+problem-boat-version = Ce fichier a été écrit par une autre version de Kestrel.
+problem-boat-too-large = C’est plus gros que tout fichier pour le bateau, qui fait au plus 1 Gio.
+problem-boat-damaged = Ce fichier est endommagé ou incomplet. Copiez-le à nouveau, ou faites-en écrire un autre.
+problem-boat-other-network = Ce fichier vient d’un autre réseau.
+problem-boat-forged = Ce fichier est complet, mais une signature ou une de ses parties est fausse.
+problem-boat-gap = Ce fichier commence après le point de contrôle { $number }, que ce nœud n’a pas. Envoyez à son auteur un fichier d’ici, puis lisez sa réponse.
+problem-boat-replaced-key = Ce fichier repose sur une clé du grand livre qui a été remplacée. Envoyez à son auteur un fichier d’ici.
+problem-boat-busy = Ce nœud est occupé par un autre fichier ou une grande fusion. Réessayez quand ce sera fini.
+problem-boat-no-room = Le disque de ce nœud est plein. Faites de la place, puis réessayez.
+
 ## Reports and backups
 
 tab-books = Rapports

@@ -1,0 +1,135 @@
+#!/usr/bin/env python3
+"""A valley's week crosses to town in a boat file, and the answer comes back. No link joins them.
+
+    boat.py KESTREL [--seed N] [--scale F] [--days N] [--town PAYMENTS]
+
+One of the economy's 60 villages, of 6,667 people, makes five payments a day each, and its kiosk records every household.
+The rest of the 400,000 make --town payments meanwhile. The kiosk writes its file, the agency's node reads it and settles it
+over an unshaped uplink, and the kiosk reads the answer. Each step is timed with the longest wait for that node's status.
+Prints one line of JSON; exits 1 on a wrong answer.
+"""
+import argparse
+import csv
+import json
+import random
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import economy
+import merge
+import rig
+import rule
+
+PAYMENTS_A_DAY = 5
+
+
+def write_trace(path: Path, args: argparse.Namespace) -> list[int]:
+    """Returns the valley's people."""
+    world = economy.Economy(max(240, int(400_000 * args.scale)), random.Random(args.seed))
+    valley, others = world.villages[0], [who for village in world.villages[1:] for who in village]
+    with open(path, "w", newline="") as file:
+        out = csv.writer(file, lineterminator="\n")
+        out.writerow(("time", "side", "payer", "payee", "amount", "received"))
+        everyone = economy.Side("all", {}, out)
+        for who in sorted(world.residents):
+            everyone.pay(0, economy.AGENCY, who, economy.GRANT)
+        week = (economy.DAY, (1 + args.days) * economy.DAY)
+        trades = (("valley", valley, len(valley) * PAYMENTS_A_DAY * args.days), ("town", others, max(1, args.town)))
+        for side, people, payments in trades:
+            economy.Side(side, everyone.balances, out).trade(world, people, payments, *week)
+    return valley
+
+
+def run(*words: object) -> str:
+    return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def record_households(kiosk: rig.Node, keys: Path, people: list[int]) -> None:
+    def applicant(who: int) -> dict[str, object]:
+        household = {"name": f"Household {who}", "id_number": f"{who:09}", "members": 1 + who % 7}
+        return {"key": run(kiosk.binary, "key", "public", "--key", keys / f"{who}.key"), "household": household}
+
+    with ThreadPoolExecutor(8) as pool:
+        for body in pool.map(applicant, people):
+            rule.require(kiosk.call("enrolments", body), "the kiosk refused a household")
+
+
+def visit(node: rig.Node, stick: Path) -> dict[str, float]:
+    """Runs `kestrel boat`, and asks for the node's status and its progress meanwhile."""
+    began, longest, percents = time.monotonic(), 0.0, set()
+    with subprocess.Popen([node.binary, "boat", stick, "--data", node.data], stdout=subprocess.DEVNULL) as command:
+        while command.poll() is None:
+            asked = time.monotonic()
+            rule.require(node.status(), "the node stopped answering")
+            longest = max(longest, time.monotonic() - asked)
+            percents.add(node.call("boat")["percent"])
+            time.sleep(0.02)
+    rule.require(command.returncode == 0, "kestrel boat failed")
+    size = (stick / f"{node.status()['address']}.kestrel-boat").stat().st_size
+    seconds = round(time.monotonic() - began, 1)
+    return {"s": seconds, "longest_wait_s": round(longest, 2), "steps_shown": len(percents), "wrote_bytes": size}
+
+
+def measure(args: argparse.Namespace, scratch: Path) -> dict[str, object]:
+    trace, forged, stick = scratch / "trace.csv", scratch / "forged", scratch / "stick"
+    people = write_trace(trace, args)
+    rows = merge.read_trace(trace)
+    spare = 1 + max(max(row[1:3]) for row in rows)
+    addresses = rig.forge(args.kestrel, trace, forged, [spare, *people], ["--settled-all"], certified=[0, spare])
+    network, key = ("--network", forged / "network.json"), forged / "keys" / f"{spare}.key"
+    public = run(args.kestrel, "key", "public", "--key", key)
+    certificate = run(args.kestrel, "certify", public, *network, "--key", forged / "keys" / "0.key")
+    run(args.kestrel, "key", "accept", certificate, *network, "--key", key)
+
+    ledger = rig.Node(args.kestrel, forged, forged / "ledger", "ledger", role="ledger")
+    agency = rig.Node(args.kestrel, forged, forged / "town", economy.AGENCY)
+    kiosk = rig.Node(args.kestrel, forged, forged / "valley", spare)
+    agency.flags += ["--ledger", f"{rig.HOST}:{ledger.port}"]
+    nodes = (ledger, agency, kiosk)
+    try:
+        for node in nodes:
+            node.start()
+        rig.wait_for(kiosk.status, 300, "kiosk")
+        record_households(kiosk, forged / "keys", people)
+
+        def is_town_settled() -> bool:
+            return (rig.agreed([ledger, agency]) or {}).get("provisional") == 0
+
+        rig.wait_for(is_town_settled, 1800, "finality in town")
+        stick.mkdir()
+        valley = kiosk.status()["provisional"]
+        figures: dict[str, object] = {"seed": args.seed, "people": len(people), "blocks": valley}
+        figures["write"] = visit(kiosk, stick)
+        figures["read"] = visit(agency, stick)
+        began = time.monotonic()
+        rig.wait_for(is_town_settled, 1800, "finality of the valley's week")
+        figures["then_final_s"] = round(time.monotonic() - began, 1)
+        recorded = sum(listed["kiosk"]["households"] for listed in agency.call("kiosks"))
+        rule.require(recorded == len(people), "the register lacks households")
+
+        next(stick.glob(f"{addresses[spare]}.*")).unlink()
+        figures["write_answer"] = visit(agency, stick)
+        figures["read_answer"] = visit(kiosk, stick)
+        rule.require(rig.agreed(nodes), "the kiosk and the town differ")
+        for node in nodes:
+            node.stop()
+    finally:
+        for node in nodes:
+            node.kill()
+    rule.require(set(merge.check_dump(rows, addresses, kiosk.export("dump"))) == {"applied"}, "a block is rejected")
+    rule.require(merge.fingerprint(kiosk.export("dump")) == merge.fingerprint(ledger.export("dump")), "dumps differ")
+    return figures
+
+
+if __name__ == "__main__":
+    cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    cli.add_argument("kestrel")
+    cli.add_argument("--seed", type=int, default=random.randrange(1 << 30), help="fresh by default")
+    cli.add_argument("--scale", type=float, default=1.0, help="of the 400,000 people")
+    cli.add_argument("--days", type=int, default=7)
+    cli.add_argument("--town", type=int, default=100_000)
+    with tempfile.TemporaryDirectory(prefix="kestrel-boat-") as folder:
+        print(json.dumps(measure(cli.parse_args(), Path(folder))))

@@ -1,0 +1,53 @@
+//! What the ledger and the agency have signed, besides checkpoints. Each is checked as if a neighbour had brought it.
+//!
+//! Whatever else a full node must hold for the same verdicts and advice gets a variant here. Closings need none, since a `close`
+//! is a block and a standing has its order.
+
+use kestrel_lattice::Signature;
+use kestrel_lattice::debts::WriteOff;
+use kestrel_proof::StateRoot;
+use kestrel_store::Disk;
+use kestrel_sync::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::message::standing::MOST_A_MESSAGE;
+use crate::{Device, StandingMessage, WriteOffMessage};
+
+/// No link has this number.
+const NOBODY: Peer = Peer(Peer::FIRST_CIRCUIT.0 - 1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Statement {
+    Root(StateRoot),
+    Standings(StandingMessage),
+    WriteOff(WriteOff, Signature),
+}
+
+impl<D: Disk> Device<D> {
+    pub(super) fn statements(&self) -> Vec<Statement> {
+        // The newest root's checkpoint may not count yet.
+        let roots = self.full().into_iter().flat_map(|full| [full.proving_root(), self.state_root()]).flatten();
+        let mut statements = Vec::from_iter(roots.map(Statement::Root));
+        let key = self.network().ledger().address().prefix();
+        for standings in Vec::from_iter(self.standings().iter().cloned()).chunks(MOST_A_MESSAGE) {
+            let message = StandingMessage { key, standings: standings.to_vec(), ..StandingMessage::default() };
+            statements.push(Statement::Standings(message));
+        }
+        statements.extend(self.signed_write_off().map(|(list, signature)| Statement::WriteOff(list, signature)));
+        statements
+    }
+
+    /// One that is false, or that a replaced ledger key has signed, is passed over.
+    pub(super) fn take_statement(&mut self, statement: Statement) {
+        match statement {
+            // A later root would leave the node waiting for checkpoints that no link brings.
+            Statement::Root(root) if root.number > self.lattice().last_checkpoint().0 => {}
+            Statement::Root(root) => self.full_mut().into_iter().for_each(|full| full.take_root(NOBODY, root)),
+            Statement::Standings(message) => _ = self.standings.hear(&mut self.role, NOBODY, message),
+            Statement::WriteOff(list, signature) => {
+                let message = WriteOffMessage::Supply(list, signature);
+                self.write_offs.receive(&mut self.cx, &mut self.role, NOBODY, message);
+            }
+        }
+    }
+}
