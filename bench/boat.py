@@ -3,11 +3,12 @@
 
     boat.py KESTREL [--seed N] [--scale F] [--days N] [--town PAYMENTS]
 
-One of the economy's 60 villages, of 6,667 people, makes five payments a day each, and its kiosk records every household.
-The rest of the 400,000 make --town payments meanwhile. The kiosk writes its file, the agency's node reads it and settles it
-over an unshaped uplink, and the kiosk reads the answer. Each step is timed with the longest wait for that node's status.
+In one of the economy's 60 villages, 6,667 people make five payments a day each, and a kiosk records every household.
+The rest of the 400,000 make --town payments meanwhile. The kiosk writes its file, the agency's node reads and settles
+it over an unshaped uplink, and the kiosk reads the answer. Each step is timed, with the longest wait for its node.
 Prints one line of JSON; exits 1 on a wrong answer.
 """
+
 import argparse
 import csv
 import json

@@ -64,6 +64,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [carried-bundles](carried-bundles.md) | Light wallets flood requests, and relay a bundle only when it is asked for. |
+| | [boat-files](boat-files.md) | A file has all that follows one checkpoint, under names that are no guesses, and catches nobody up. |
 | | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
 | | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |
 | | [live-circuits](live-circuits.md) | Gossip goes up a tree of circuits, and the feed comes down. Nothing is batched. |

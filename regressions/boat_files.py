@@ -35,7 +35,7 @@ def final_money(office: Programme, name: str) -> int | None:
 
 @case
 def household_on_a_carried_list_cannot_be_paid(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """One crossing makes her payable and a sale final, and the next delivers her grant. The commands are the guide's."""
+    """By the guide's commands, one crossing makes her payable and a sale final, and the next delivers her grant."""
     at_kiosk, at_agency = re.findall(r"^kestrel (boat .*)$", GUIDE.read_text().replace("relief/", ""), re.MULTILINE)[:2]
     with Programme(binary) as office:
         for name in ("payer", "stall"):

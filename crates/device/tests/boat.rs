@@ -8,7 +8,7 @@ use kestrel_lattice::{Block, BlockId, BlockStore, BlsSignature, Checkpoint, Hash
 use kestrel_sync::Config;
 
 use crate::light::ledger_key::replace_ledger;
-use crate::rig::{BALANCE, LEDGER, Mesh};
+use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const KIOSK: usize = 2;
@@ -205,7 +205,7 @@ fn a_file_makes_no_node_caught_up_or_fresh_and_saves_no_payment() {
     read(&mut mesh, KIOSK, &town).unwrap();
     assert!(mesh[KIOSK].age(mesh.uptime(KIOSK)).is_none_or(|now| Some(now) > age) && !mesh[KIOSK].is_fed());
 
-    // The block that she signs next is in no file, so a node that trusted one would fork.
+    // A file cannot show that the kiosk's owner has signed nothing since.
     mesh.lose_disk(KIOSK);
     let (_, everything) = cross(&mut mesh);
     read(&mut mesh, KIOSK, &everything).unwrap();
@@ -215,7 +215,7 @@ fn a_file_makes_no_node_caught_up_or_fresh_and_saves_no_payment() {
     mesh.within(60, |mesh| mesh[KIOSK].is_caught_up() && mesh[KIOSK].may_sign());
 }
 
-/// Each of its short names would be a wrong guess: the kiosk had a rival first at every place that the answer builds on.
+/// A short name would be a wrong guess, since the kiosk had a rival first at every place that the answer builds on.
 #[test]
 fn a_rival_that_only_the_reader_holds_spoils_no_file() {
     let mut mesh = valley();
@@ -228,7 +228,7 @@ fn a_rival_that_only_the_reader_holds_spoils_no_file() {
     }
     mesh.wait(10);
     let answer = answer(&mut mesh, GATEWAY, &file);
-    assert_eq!(read(&mut mesh, KIOSK, &answer).unwrap().blocks, 60);
+    assert_eq!(read(&mut mesh, KIOSK, &answer).unwrap().blocks, 2 * 60, "the sends, and the gateway's receives");
     assert!(mesh.is_final(KIOSK, &town) && mesh.verdict(KIOSK, &valley) == Some(Verdict::Lost));
 
     let (_, answer) = cross(&mut mesh);
@@ -273,7 +273,7 @@ fn a_checkpoint_that_does_not_count_at_the_writer_is_left_out() {
 
 #[test]
 fn a_file_brings_a_closing_and_a_new_ledger_key() {
-    for has_void_checkpoint in [false, true] {
+    for (has_void_checkpoint, parted_before_handover) in [(false, false), (true, false), (true, true)] {
         let mut mesh = valley();
         if has_void_checkpoint {
             let prev = mesh.town.heads[TRADER];
@@ -284,8 +284,13 @@ fn a_file_brings_a_closing_and_a_new_ledger_key() {
         }
         let sale = mesh.pay(PAYER, STALL, 700);
         mesh.wait(60);
-        mesh.town.close(CHEAT, TRADER);
+        if parted_before_handover {
+            mesh.town.send(CHEAT, TRADER, 1);
+            mesh.town.anchor();
+        }
         replace_ledger(&mut mesh);
+        mesh.town.close(CHEAT, TRADER);
+        mesh.publish_to(LEDGER);
         mesh.join(LEDGER, GATEWAY);
         mesh.wait(30);
 
@@ -304,7 +309,7 @@ fn a_file_brings_a_closing_and_a_new_ledger_key() {
     }
 }
 
-/// The kiosk has all of the first file but the answer, which has several bundles.
+/// A valley, and a file for its kiosk that has several bundles.
 fn with_long_answer() -> (Mesh, Vec<u8>) {
     let mut mesh = valley();
     [GATEWAY, KIOSK].into_iter().for_each(|node| mesh.configure(node, SMALL));
@@ -351,6 +356,31 @@ fn a_power_cut_at_any_turn_leaves_only_proved_blocks_and_the_file_can_be_read_ag
 }
 
 #[test]
+fn no_change_that_its_writer_signs_gets_a_false_block_in_or_holds_the_node_up() {
+    let (mut mesh, answer) = with_long_answer();
+    let (disk, mut dice, mut refused) = (mesh.backup(KIOSK), Dice::new(70), 0);
+    for _ in 0..2000 {
+        let mut body = answer[..answer.len() - 96].to_vec();
+        for _ in 0..dice.roll(1..4) {
+            let at = dice.roll(20..body.len());
+            match dice.roll(0..8) {
+                0 => _ = body.remove(at),
+                1 => body.insert(at, dice.roll(0..256) as u8),
+                _ => body[at] = dice.roll(0..256) as u8,
+            }
+        }
+        let file = boat::seal(mesh[GATEWAY].network(), &mesh.town.keys[GATEWAY], &body);
+        mesh.start_from(KIOSK, disk.copy());
+        refused += u32::from(read(&mut mesh, KIOSK, &file).is_err());
+        let (kiosk, gateway) = (mesh[KIOSK].lattice(), mesh[GATEWAY].lattice());
+        assert!((0..kiosk.len()).all(|at| gateway.find(&kiosk.id(Ref(at))).is_some()));
+        assert!(gateway.holds_checkpoint(kiosk.last_checkpoint().0, &kiosk.last_checkpoint().1));
+        assert!(is_all_provable(&mesh, KIOSK) && mesh[KIOSK].permit_for_file().is_ok());
+    }
+    assert!((1000..2000).contains(&refused), "{refused}");
+}
+
+#[test]
 fn a_disk_that_fills_ends_the_reading_and_the_bundle_goes_in_once_there_is_room() {
     let (mut mesh, answer) = with_long_answer();
     let fill = |mesh: &mut Mesh| {
@@ -384,4 +414,19 @@ fn a_sale_in_the_middle_of_a_reading_passes_its_check() {
     mesh.within(10, |mesh| mesh.is_claimed(KIOSK, &sale));
     assert!(mesh[KIOSK].is_caught_up() && !mesh[KIOSK].is_in_dispute(&sale));
     assert_eq!(mesh.check(KIOSK, &sale), kestrel_wallet::Check::Passed);
+}
+
+#[test]
+#[should_panic(expected = "the valley's payments stayed behind")]
+fn a_phone_that_meets_only_the_kiosk_takes_the_valleys_payments_out_in_one_trip() {
+    let mut mesh = valley();
+    mesh.cut_off(STALL);
+    let last = trade_in_valley(&mut mesh, 5);
+    for stop in [KIOSK, GATEWAY] {
+        mesh.wait(120);
+        mesh.join(STALL, stop);
+        mesh.wait(120);
+        mesh.cut_off(STALL);
+    }
+    assert!(mesh[LEDGER].lattice().find(&last).is_some(), "the valley's payments stayed behind");
 }

@@ -29,6 +29,10 @@ impl Position {
             if counted_hash(lattice, number) == Some(hash) {
                 return if is_ahead { last } else { number };
             }
+            // It parted from this chain before the ledger's key was replaced, and will start again when it hears of that.
+            if lattice.network().is_before_handover(number) {
+                return 0;
+            }
             is_ahead = false;
         }
         if is_ahead { last } else { 0 }

@@ -171,12 +171,13 @@ impl<D: Disk> Device<D> {
     /// A new ledger key is followed only if the rest can go in too. Until then the node could prove nothing under it.
     fn take_header<R>(&mut self, file: &BoatFile<R>) -> Result<(), Error> {
         let (number, hash) = file.header.base;
-        if counted_hash(self.lattice(), number) != Some(hash) {
-            return Err(Error::Gap(number));
-        }
-        if let Some(handover) = &file.header.handover {
+        let counts_base = |device: &Self| counted_hash(device.lattice(), number) == Some(hash);
+        if counts_base(self)
+            && let Some(handover) = &file.header.handover
+        {
             self.role.follow_key_rotation(&mut self.cx, handover);
         }
-        Ok(())
+        // The new key may have voided it.
+        if counts_base(self) { Ok(()) } else { Err(Error::Gap(number)) }
     }
 }

@@ -61,7 +61,8 @@ function readCard() {
         const answer = await withProgress(outcome, notes, request("boat/read", { body: file }));
         notes.push(...newsOf(file.name, await answer.json()));
       } catch (error) {
-        notes.push(refusal(error.code === "not-ready" ? t("problem-catching-up") : explain(error)));
+        const isCatchingUp = /** @type {{code?: string}} */ (error).code === "not-ready";
+        notes.push(refusal(isCatchingUp ? t("problem-catching-up") : explain(error)));
       }
     }
     return notes;

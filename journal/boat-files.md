@@ -1,0 +1,43 @@
+# A file for the boat
+
+## The problem
+In a trial of six weeks, a valley with no uplink traded well, but the office could not reach it. A newcomer was paid after three crossings if the boat had a full node, and after nine if it had
+an ordinary phone that met only the kiosk. The kiosk's list of households opened no account, so nobody on it could be paid. The only way to use a memory stick was to stop the kiosk and run a copy of its
+folder in town: 155 MB for a week of 6,667 people, final in 69 s.
+
+The aims were a week under 10 MB, written in 30 s and read in 60 s, while the node runs.
+
+## Options
+Only the last of each group was built, so the others have no measurements.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| What does the reader lack? | Remember what earlier files took, as carried bundles do | A lost stick would spoil every later file, and an old disk at either end would too. |
+| | Everything after a checkpoint | Chosen. A kiosk sends its unsettled weeks again until it has an answer, which costs a few megabytes on a stick of gigabytes. |
+| Which checkpoint? | The number in the reader's last file | A new ledger key may have voided it. |
+| | Numbers and hashes at doubling distances | Chosen. The writer takes the last that it counts too. |
+| How are held blocks named? | Short guesses, and aggregate signatures | A wrong guess or one garbled BLS signature fails a bundle. On a link that costs a round trip, and here a week. A cheat could arrange it for every boat. |
+| | Whole hashes, long prefixes and no new aggregates | Chosen. By calculation it costs 40 bytes for each account in each bundle, and 112 for each unanchored head. |
+| How does a bundle go in? | All at once, on the device's thread | The node would answer nothing meanwhile, and a full disk would leave millions of blocks in memory. |
+| | As a transfer from an invented peer | It would be judged by its sketch, charged to a key's budget, and count towards catching up. |
+| | In slices, under the sessions' job permit, with the usual copy against a crash | Chosen. |
+
+## What being stale changes
+A bundle from a link tells the node that the backlog which it waited for has come, and a new checkpoint that it keeps up. A file does neither. But its admission is a large merge, and so begins a short wait of its own.
+So a file ends the node's doubts only if it had none when the reading began.
+
+A checkpoint that the writer holds and does not count is left out, and so is a later state root. Either would leave the kiosk waiting for blocks until the next boat.
+The ledger reads no file, since it anchors a bundle as that goes in, and would make final whichever half of a fork came first.
+
+## Wrong guesses
+- I took a shared checkpoint to be a safe base after a new ledger key. If the kiosk had parted from the true chain before the handover, it forgets all its checkpoints when it hears of the key, the base too. The writer now starts from
+  nothing when it sees such a parting. If that lies between two of the listed checkpoints, it costs one more crossing.
+
+## Measured
+MEASURED
+
+## Not done
+An ordinary phone that meets only the kiosk still takes nothing out on its first trip, since a carried bundle is packed only for a reader's request. It needs a bundle that is addressed to any gateway,
+with a budget of its own on each wallet. `a_phone_that_meets_only_the_kiosk…` is the expected failure.
+
+The answer is as large as the whole network's trade, and finding its base reads every earlier checkpoint. Neither was measured with weeks of the full load.
