@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A valley's week crosses to town in a boat file, and the answer comes back. No link joins them.
 
-    boat.py KESTREL [--seed N] [--scale F] [--days N] [--town PAYMENTS]
+    boat.py KESTREL [--seed N] [--scale F] [--villages N] [--days N] [--town PAYMENTS]
 
 In one of the economy's 60 villages, 6,667 people make five payments a day each, and a kiosk records every household.
 The rest of the 400,000 make --town payments meanwhile. The kiosk writes its file, the agency's node reads and settles
@@ -14,6 +14,7 @@ import csv
 import json
 import random
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,7 +31,8 @@ PAYMENTS_A_DAY = 5
 def write_trace(path: Path, args: argparse.Namespace) -> list[int]:
     """Returns the valley's people."""
     world = economy.Economy(max(240, int(400_000 * args.scale)), random.Random(args.seed))
-    valley, others = world.villages[0], [who for village in world.villages[1:] for who in village]
+    valley = [who for village in world.villages[: args.villages] for who in village]
+    others = [who for village in world.villages[args.villages :] for who in village]
     with open(path, "w", newline="") as file:
         out = csv.writer(file, lineterminator="\n")
         out.writerow(("time", "side", "payer", "payee", "amount", "received"))
@@ -71,7 +73,9 @@ def visit(node: rig.Node, stick: Path) -> dict[str, float]:
     rule.require(command.returncode == 0, "kestrel boat failed")
     size = (stick / f"{node.status()['address']}.kestrel-boat").stat().st_size
     seconds = round(time.monotonic() - began, 1)
-    return {"s": seconds, "longest_wait_s": round(longest, 2), "steps_shown": len(percents), "wrote_bytes": size}
+    figures = {"s": seconds, "longest_wait_s": round(longest, 2), "steps_shown": len(percents), "wrote_bytes": size}
+    print("not yet checked:", node.data.name, figures, file=sys.stderr, flush=True)
+    return figures
 
 
 def measure(args: argparse.Namespace, scratch: Path) -> dict[str, object]:
@@ -130,6 +134,7 @@ if __name__ == "__main__":
     cli.add_argument("kestrel")
     cli.add_argument("--seed", type=int, default=random.randrange(1 << 30), help="fresh by default")
     cli.add_argument("--scale", type=float, default=1.0, help="of the 400,000 people")
+    cli.add_argument("--villages", type=int, default=1, help="with --scale 0.02, 50 have as many people")
     cli.add_argument("--days", type=int, default=7)
     cli.add_argument("--town", type=int, default=100_000)
     with tempfile.TemporaryDirectory(prefix="kestrel-boat-") as folder:
