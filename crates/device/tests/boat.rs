@@ -295,7 +295,6 @@ fn a_file_brings_a_closing_and_a_new_ledger_key() {
         mesh.join(LEDGER, GATEWAY);
         mesh.wait(30);
         assert!(mesh[GATEWAY].lattice().is_closed(&mesh.address(CHEAT)));
-        println!("void: {has_void_checkpoint}, parted: {parted_before_handover}");
 
         let file = write(&mut mesh, KIOSK, &[]);
         assert_eq!(read(&mut mesh, GATEWAY, &file).is_err(), has_void_checkpoint);

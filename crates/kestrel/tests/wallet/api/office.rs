@@ -58,6 +58,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     let applicant = json!({ "key": town.run("key public --key net/keys/1.key"), "household": { "name": "Badr" } });
     kiosk.post("enrolments", applicant, 200);
     assert_eq!(kiosk.get("enrolments", 200)["desk"]["unsent"], 1);
+    examine_a_boat_file(&mut kiosk);
     let list = kiosk.file("post /v1/enrolments/list", json!({}));
     assert_eq!(api.check(api.request("post /v1/households").body(list), 200)["added"], 1);
     assert_eq!(api.get("households?find=bad", 200)["found"][0]["address"], stall);
@@ -148,4 +149,12 @@ fn examine_the_staff(api: &mut Examiner) {
     assert_eq!(api.check(signed_in(api, "get /v1/session"), 200)["member"]["name"], "A");
     api.check(signed_in(api, "delete /v1/session"), 200);
     api.check(signed_in(api, "get /v1/staff"), 403);
+}
+
+/// The kiosk reads its own file, which changes nothing.
+fn examine_a_boat_file(kiosk: &mut Examiner) {
+    let file = kiosk.file("post /v1/boat/write", json!({}));
+    assert_eq!(kiosk.check(kiosk.request("post /v1/boat/read").body(file), 200)["blocks"], 0);
+    assert_eq!(kiosk.check(kiosk.request("post /v1/boat/read").body("x"), 422)["code"], "boat-not-a-file");
+    assert_eq!(kiosk.get("boat", 200)["writers"], json!([]));
 }
