@@ -30,11 +30,24 @@ A checkpoint that the writer holds and does not count is left out, and so is a l
 The ledger reads no file, since it anchors a bundle as that goes in, and would make final whichever half of a fork came first.
 
 ## Wrong guesses
+- I gave the benchmark a time limit without having run it at its full size.
 - I took a shared checkpoint to be a safe base after a new ledger key. If the kiosk had parted from the true chain before the handover, it forgets all its checkpoints when it hears of the key, the base too. The writer now starts from
   nothing when it sees such a parting. If that lies between two of the listed checkpoints, it costs one more crossing.
 
 ## Measured
-MEASURED
+One run of `bench/boat.py --scale 0.02 --villages 50 --town 1000`, with seed 180199260: 6,670 people and their households, 466,112 blocks, in a network of 8,000 accounts.
+It was a debug build on a machine with a load of over 100 on 32 cores, and the folders were in memory. The kiosk's dump passed the rule and equalled the ledger's.
+
+| Step | Seconds | Longest wait for the node | Bytes |
+|---|---|---|---|
+| The kiosk writes | 2.4 | 0.16 s | 2,292,430 |
+| The agency reads, takes the list, and writes its own file | 19.4 | 0.38 s | |
+| Until all is final, over an unshaped uplink | 41.8 more | | |
+| The agency writes the answer | 2.8 | 0.15 s | 841,424 |
+| The kiosk reads it, and writes its next | 5.7 | 0.66 s | |
+
+Three runs of a release build among 400,000 accounts, on 32 quiet cores, gave nothing. Each reached a limit of 230 s that I had guessed, and the script then printed nothing until its end.
+So it is not known whether the time went on the setup, the steps or the checks. It now prints each step.
 
 ## Not done
 An ordinary phone that meets only the kiosk still takes nothing out on its first trip, since a carried bundle is packed only for a reader's request. It needs a bundle that is addressed to any gateway,
