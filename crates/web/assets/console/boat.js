@@ -3,8 +3,8 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { count, explain, t, when } from "../common/text.js";
-import { attempt, card, field, person, save, state, table, today } from "./parts.js";
+import { count, t, when } from "../common/text.js";
+import { attempt, card, explain, field, person, save, state, table, today } from "./parts.js";
 
 /** @typedef {{address: string, name: ?string, checkpoint: number, read_at: number}} Writer */
 /** @typedef {{percent: number, largest: number, writers: Writer[]}} Status */
@@ -61,8 +61,7 @@ function readCard() {
         const answer = await withProgress(outcome, notes, request("boat/read", { body: file }));
         notes.push(...newsOf(file.name, await answer.json()));
       } catch (error) {
-        const isCatchingUp = /** @type {{code?: string}} */ (error).code === "not-ready";
-        notes.push(refusal(isCatchingUp ? t("problem-catching-up") : explain(error)));
+        notes.push(refusal(explain(error)));
       }
     }
     return notes;
