@@ -1,11 +1,11 @@
-//! Every checkpoint and block that a node held at one moment, with what proves them.
+//! Every checkpoint, block and named winner that a node held at one moment, with what proves them.
 //!
 //! The file is [`MAGIC`], and then [`Piece`]s in postcard, each after its length as four bytes.
 
 use std::io::Read;
 
 use kestrel_lattice::debts::WriteOff;
-use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref, Signature};
+use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref, Signature, WinnerBatch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub(crate) enum Piece {
     End,
     /// The rejections that are no debts, under the signature of the ledger or the agency.
     WriteOff(WriteOff, Signature),
+    /// Winners that the ledger's present key has named.
+    Winners(WinnerBatch),
 }
 
 /// Writes that file, a part at a time.
@@ -29,6 +31,7 @@ pub struct Evidence {
     /// The latest handover, until it has been written.
     handover: Option<Checkpoint>,
     write_off: Option<(WriteOff, Signature)>,
+    winners: std::vec::IntoIter<WinnerBatch>,
     /// Where in the store they are. Those that a handover has voided are left out.
     checkpoints: std::vec::IntoIter<u32>,
     blocks: std::ops::Range<u32>,
@@ -44,6 +47,7 @@ impl Evidence {
         Self {
             handover: lattice.network().handover().cloned(),
             write_off: None,
+            winners: Vec::from_iter(lattice.named_winners().batches().values().cloned()).into_iter(),
             checkpoints: Vec::from_iter(lattice.checkpoints_after(0)).into_iter(),
             blocks: 0..lattice.len(),
             anchored: (0..lattice.store().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
@@ -76,6 +80,9 @@ impl Evidence {
         }
         if let Some((write_off, signature)) = self.write_off.take() {
             return Piece::WriteOff(write_off, signature);
+        }
+        if let Some(batch) = self.winners.next() {
+            return Piece::Winners(batch);
         }
         if let Some(index) = self.checkpoints.next() {
             return Piece::Checkpoint(lattice.store().checkpoint(index));

@@ -48,7 +48,7 @@ impl<D: Disk> Device<D> {
         (known.route, known.is_told) = (None, false);
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
         self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
-        self.standings.gossip.link_up(peer, address, self.cx.identity.address());
+        self.standings.link_up(peer, address, self.cx.identity.address());
         self.cx.transport_link_up(peer, address, kestrel_mesh::Neighbour::Closed);
         self.circuits.switch.link_up(peer, address);
     }
@@ -64,6 +64,7 @@ impl<D: Disk> Device<D> {
             }
             Message::Mesh(frame) => return self.hear_frame(peer, frame),
             Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
+            Message::Winners(message) => return self.standings.hear_winners(&self.role, peer, message),
             Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => self.hear_gateway_message(peer, recorded),
             Message::Restart { .. } => self.hang_up(peer),
             _ => {}

@@ -3,11 +3,11 @@
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
+use kestrel_lattice::{Address, BlockId, Checkpoint, NamedWinners, Network, Run, WinnerBatch};
 use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{AccountStanding, Evidence, Span, Standings, StateRoot, Verified};
 use kestrel_store::Disk;
-use kestrel_sync::{Config, Peer};
+use kestrel_sync::{Clock, Config, Peer};
 use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::{Context, Message, Offence};
@@ -52,6 +52,11 @@ pub(crate) trait Role<D: Disk> {
 
     /// Takes an authentic standing, and says whether it was news.
     fn add_standing(&mut self, standing: &AccountStanding) -> bool;
+
+    fn named_winners(&self) -> &NamedWinners;
+
+    /// Takes an authentic batch, which the caller keeps on the disk.
+    fn add_winners(&mut self, clock: &Clock, batch: &WinnerBatch);
 
     // Its log.
 

@@ -7,12 +7,12 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use kestrel_lattice::Keyring;
 use kestrel_lattice::{
-    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Purpose, Ref,
+    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Purpose, Ref, StoredWinners,
 };
 use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_light::Record;
 use kestrel_proof::{Evidence, Judgement, PartialLattice, Prover};
-use kestrel_store::{Disk, Folder, Log, RecordLog, Records};
+use kestrel_store::{Disk, Folder, Log, RecordLog, Records, WinnersFile};
 
 pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
@@ -59,6 +59,7 @@ fn copy(from: &Lattice<impl BlockStore>, to: &mut Lattice<MemoryStore>) {
         .filter(|at| !from.is_void(*at))
         .for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
     from.checkpoints_after(0).for_each(|index| _ = to.insert_checkpoint(&from.store().checkpoint(index)));
+    from.named_winners().batches().values().for_each(|batch| to.insert_winners(batch));
     to.update();
 }
 
@@ -70,22 +71,25 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     let rows = (0..).map(Ref).zip(anchors).filter(|(at, _)| !lattice.is_void(*at)).map(|(at, anchor)| {
         let BlockStatus { verdict, is_final } = lattice.status(at);
         let judgement = Judgement { verdict, is_final, moved: lattice.moved(at) };
-        Row { id: lattice.id(at), block: lattice.block(at), anchor, judgement, forfeited: Some(lattice.forfeited(at)) }
+        let (id, block) = (lattice.id(at), lattice.block(at));
+        let named = [Some(id), block.prev_id(), block.source_id()].into_iter().flatten();
+        let winners = named.filter_map(|id| lattice.enforced_winner(&id.account, id.seq)).collect();
+        Row { id, block, anchor, judgement, forfeited: Some(lattice.forfeited(at)), winners }
     });
     write(rows, name)
 }
 
-/// Prints the blocks in a light wallet's log. It knows of no checkpoint, so `anchored` and `forfeited` are empty.
+/// Prints the blocks in a light wallet's log. It knows of no checkpoint, so `anchored`, `forfeited` and `winners` are empty.
 fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
     let Records { sound: records, dropped_bytes, .. } = RecordLog::read(folder, &format!("light-{owner}.log"))?;
     if dropped_bytes > 0 {
         eprintln!("kestrel: the last {dropped_bytes} bytes of the log are torn or corrupt, and are left out");
     }
-    write(light_rows(records)?.into_iter(), |address| address.to_string())
+    write(light_rows(records, &WinnersFile::read(folder))?.into_iter(), |address| address.to_string())
 }
 
 /// Its evidence, and then the sends of the confirmed payments that the evidence lacks.
-fn light_rows(records: Vec<Record>) -> Result<Vec<Row>> {
+fn light_rows(records: Vec<Record>, winners: &[StoredWinners]) -> Result<Vec<Row>> {
     let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
     let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1])), BTreeMap::new());
     let (mut evidence, mut confirmed) = (Evidence::default(), BTreeMap::new());
@@ -105,11 +109,13 @@ fn light_rows(records: Vec<Record>) -> Result<Vec<Row>> {
             _ => {}
         }
     }
+    held.resume_winners(winners);
     let ids = held.addresses().flat_map(|account| held.blocks_of(account)).map(|(id, _)| id);
     let judge = |id| entries.get(&id).copied().unwrap_or_else(|| held.judge_block(&id));
     confirmed.retain(|send, _| !held.holds(send));
     let blocks = ids.filter_map(|id| Some((id, held.block(&id)?))).chain(confirmed);
-    Ok(blocks.map(|(id, block)| Row { id, block, anchor: 0, judgement: judge(id), forfeited: None }).collect())
+    let row = |(id, block)| Row { id, block, anchor: 0, judgement: judge(id), forfeited: None, winners: Vec::new() };
+    Ok(blocks.map(row).collect())
 }
 
 struct Row {
@@ -119,6 +125,8 @@ struct Row {
     anchor: u32,
     judgement: Judgement,
     forfeited: Option<u64>,
+    /// The named winners, not anchored yet, at its own place and at those of the blocks that it names.
+    winners: Vec<BlockId>,
 }
 
 fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> Result<()> {
@@ -128,9 +136,9 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(
         out,
-        "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name,tag,due"
+        "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name,tag,due,winners"
     )?;
-    for Row { id, block, anchor, judgement: Judgement { verdict, is_final, moved }, forfeited } in rows {
+    for Row { id, block, anchor, judgement: Judgement { verdict, is_final, moved }, forfeited, winners } in rows {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount, .. } => ("mint", String::new(), amount.cents().to_string()),
@@ -152,11 +160,12 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
         let (account, seq, is_final) = (name(block.account), block.seq, u8::from(is_final));
+        let winners = Vec::from_iter(winners.into_iter().map(|winner| text(Some(winner)))).join(" ");
         let forfeited = forfeited.map_or(String::new(), |cents| cents.to_string());
         writeln!(
             out,
             "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved},\
-             {forfeited},{purpose},{tag},{due}"
+             {forfeited},{purpose},{tag},{due},{winners}"
         )?;
     }
     Ok(out.flush()?)
@@ -194,7 +203,7 @@ mod tests {
         let prev = block.prev_id().unwrap().hash;
         let run = Run { account: send.account, seq: send.seq, prev, bodies: vec![block.body.clone()], proof: None };
         let log = vec![Record::of_network(town.lattice.network()), Record::SignedSend(send, Evidence::of_run(run))];
-        let rows = light_rows(log).unwrap().into_iter().map(|row| (row.id, row.block, row.judgement));
+        let rows = light_rows(log, &[]).unwrap().into_iter().map(|row| (row.id, row.block, row.judgement));
         assert_eq!(Vec::from_iter(rows), [(send, block, Judgement::WAITING)]);
     }
 }

@@ -44,7 +44,7 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
     };
     let blocks = held().map(|at| lattice.block(at)).map(|block| (lattice.network().id(&block), block)).collect();
     let checkpoints: Vec<_> = (1..).map_while(|number| lattice.checkpoints_numbered(number).next()).collect();
-    (said, decide(&blocks, &checkpoints))
+    (said, decide(&blocks, &checkpoints, &Vec::from_iter(lattice.enforced_winners())))
 }
 
 /// One account, as its winners take effect.
@@ -76,13 +76,17 @@ impl Account {
     }
 }
 
-/// Applies the rule. `checkpoints` are those of an honest ledger, from number 1 on with no gap.
-pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
+/// Applies the rule. `checkpoints` are those of an honest ledger, from number 1 on with no gap, and it has `named` those winners.
+pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint], named: &[BlockId]) -> Outcome {
     let (mut outcome, mut anchors) = (Outcome::default(), Anchors::new());
     for checkpoint in checkpoints {
         let Some(more) = newly_anchored(blocks, &anchors, checkpoint) else { break };
         anchors.extend(more);
         outcome.counted += 1;
+    }
+    // A named winner takes its place as an anchor does, and is itself not anchored.
+    for winner in named {
+        anchors.entry((winner.account, winner.seq)).or_insert((*winner, NEVER));
     }
     let anchored_by =
         |id: &BlockId| anchors.get(&(id.account, id.seq)).filter(|(anchor, _)| anchor == id).map_or(NEVER, |it| it.1);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Aggregate, Amount, Block, Checkpoint, Hash, StoredProof};
+use crate::{Address, Aggregate, Amount, Block, Checkpoint, Hash, StoredProof, StoredWinners};
 
 /// A block, numbered in order of arrival. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -164,6 +164,10 @@ pub trait BlockStore {
     fn snapshot(&self) -> Option<&[u8]> {
         None
     }
+    /// The batches of named winners that the device had kept when the store was opened, in order of arrival.
+    fn named_winners(&self) -> &[StoredWinners] {
+        &[]
+    }
 }
 
 /// A store on the heap, for tests and tools.
@@ -177,6 +181,8 @@ pub struct MemoryStore {
     pub archived: u32,
     /// What [`BlockStore::snapshot`] gives.
     pub snapshot: Option<Vec<u8>>,
+    /// What [`BlockStore::named_winners`] gives.
+    pub named_winners: Vec<StoredWinners>,
 }
 
 impl BlockStore for MemoryStore {
@@ -243,5 +249,9 @@ impl BlockStore for MemoryStore {
 
     fn snapshot(&self) -> Option<&[u8]> {
         self.snapshot.as_deref()
+    }
+
+    fn named_winners(&self) -> &[StoredWinners] {
+        &self.named_winners
     }
 }

@@ -459,7 +459,7 @@ impl Settlement {
     fn highest_shown<S: BlockStore>(&self, lattice: &Lattice<S>) -> u64 {
         let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
         let notarised = self.witnesses.notaries.released();
-        lattice.last_checkpoint().0.max(pending).max(notarised)
+        lattice.last_checkpoint().0.max(pending).max(notarised).max(lattice.named_winners().last_checkpoint())
     }
 
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {

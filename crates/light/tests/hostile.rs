@@ -53,7 +53,7 @@ fn a_restored_wallet_does_not_claim_again_what_her_first_leaf_was_waiting_for() 
     let newest = evidence(&town, |builder, _| builder.add_payment(&me, &new, Sources::Fewest).unwrap());
 
     let (key, enrolment) = (town.keys[OWNER].clone(), town.fixture.enrolment(OWNER as u64));
-    let mut wallet = LightWallet::open(&town.fixture.network, key, enrolment, Vec::new(), [0; 32]);
+    let mut wallet = LightWallet::open(&town.fixture.network, key, enrolment, Vec::new(), &[], [0; 32]);
     let liar = town.heads[PAYER].account;
     [first, later, old].into_iter().for_each(|evidence| show(&mut wallet, liar, evidence));
     let would_claim = |wallet: &LightWallet, send: &BlockId| {
@@ -201,7 +201,7 @@ fn a_block_under_an_aggregate_is_read_back_only_with_all_its_signers() {
         let bases = signers.into_iter().map(|it| Base::Open(town.fixture.enrolment(it as u64).into())).collect();
         let log = vec![Record::Evidence(Evidence { bases, ..Evidence::of_run(run.clone()) })];
         let (key, enrolment) = (town.keys[OWNER].clone(), town.fixture.enrolment(OWNER as u64));
-        let wallet = LightWallet::open(&town.fixture.network, key, enrolment, log, [0; 32]);
+        let wallet = LightWallet::open(&town.fixture.network, key, enrolment, log, &[], [0; 32]);
         assert_eq!(wallet.held().holds(&send), is_held);
     }
 }

@@ -150,6 +150,10 @@ impl<P: Prover> Builder<'_, P> {
             self.add_chain(&rival)?;
             return self.add_upsets(start, &rival);
         }
+        // Only the name of a winner has beaten it, and every device gets those.
+        if self.prover.first_dead(send).is_some() {
+            return Ok(Vec::new());
+        }
         let mut needed = self.add_upsets(start, send)?;
         if matches!(sources, Sources::Fewest) && self.prover.needs_no_sources(send) {
             return Ok(needed);

@@ -21,6 +21,7 @@ mod recovery;
 mod set_aside;
 mod snapshot;
 mod wallet_log;
+mod winners;
 
 #[cfg(feature = "folder")]
 pub use bundles::BundleFolder;
@@ -33,6 +34,7 @@ pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
 pub use record_log::{RecordLog, Records, ReplaceError};
 pub use wallet_log::{WalletLog, check_format, mark_upgraded, wallet_log_file};
+pub use winners::{WINNERS_FILE, WinnersFile};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -334,7 +334,7 @@ impl World {
 
     /// Where a cheat's chain would end, and with what balance, if all that was ever signed were known.
     fn winning_head(&self, who: usize) -> (BlockId, u64) {
-        let (outcome, cheat) = (plain::decide(self.oracle.signed(), &[]), &self.cheats[who]);
+        let (outcome, cheat) = (plain::decide(self.oracle.signed(), &[], &[]), &self.cheats[who]);
         let winners = cheat.blocks.iter().filter(|id| outcome.statuses[id].verdict != Verdict::Lost);
         (winners.max().copied().unwrap_or(cheat.last()), outcome.balances[&cheat.address].0)
     }

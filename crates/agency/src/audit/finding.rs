@@ -11,6 +11,9 @@ pub enum Finding {
     /// A checkpoint has a false signature, or has none and leads up to none.
     #[error("checkpoint {0} was not signed by this network's ledger")]
     Forged(u64),
+    /// A batch of named winners has a false signature, or that of a key which has been replaced.
+    #[error("the winners named at checkpoint {0} were not signed by this network's ledger")]
+    ForgedWinners(u64),
     /// A key that has been replaced may have been stolen, so its signature alone shows nothing.
     #[error(
         "the key that signed checkpoint {0} has been replaced, and that checkpoint does not lead to the handover: \
@@ -18,7 +21,7 @@ pub enum Finding {
     )]
     ReplacedKey(u64),
     /// The ledger has contradicted itself.
-    #[error("the ledger has signed two checkpoints numbered {0}")]
+    #[error("the ledger has signed two checkpoints numbered {0}, or named winners that contradict it")]
     Equivocation(u64),
     /// A block breaks the rules of admission.
     #[error("block {0} may not exist: {1}")]

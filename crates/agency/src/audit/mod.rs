@@ -64,6 +64,7 @@ impl Audit {
     pub fn of(network: &Network, mut file: impl Read) -> Result<Self, Finding> {
         let mut lattice = Lattice::new(network.clone(), MemoryStore::default());
         let (mut checkpoints, mut chunk, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut winners = Vec::new();
         evidence::read_magic(&mut file, evidence::MAGIC).then_some(()).ok_or(Finding::Garbled)?;
         loop {
             match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
@@ -86,6 +87,7 @@ impl Audit {
                     }
                     lattice.set_write_off(write_off);
                 }
+                Piece::Winners(batch) => winners.push(batch),
                 Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
                 Piece::End => return Err(Finding::Garbled),
             }
@@ -103,6 +105,12 @@ impl Audit {
         check_ancestry(&lattice, anchors.chain(signed))?;
         check_proofs(&lattice, &proofs)?;
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
+        for batch in &winners {
+            if !batch.is_authentic(lattice.network()) {
+                return Err(Finding::ForgedWinners(batch.checkpoint));
+            }
+            lattice.insert_winners(batch);
+        }
         lattice.update();
         lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
         check_closings(&lattice)?;

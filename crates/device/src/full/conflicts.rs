@@ -1,4 +1,5 @@
-//! The conflicts that a full node offers to light wallets: those in its lattice that no standing has cleared.
+//! The conflicts that a full node offers to light wallets: those in its lattice that no standing has cleared, and whose
+//! winners the ledger has not named.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use kestrel_proof::{Conflict, ConflictingPair, Evidence, Prover, Standings};
 pub(super) struct OpenConflicts {
     accounts: BTreeMap<Address, Searched>,
     /// What the lattice and the standings were like at the last update.
-    revision: Option<[u64; 3]>,
+    revision: Option<[u64; 4]>,
 }
 
 struct Searched {
@@ -24,16 +25,18 @@ struct Searched {
 impl OpenConflicts {
     /// Brings them up to date, and returns the new ones.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, standings: &Standings) -> Vec<ConflictingPair> {
-        let revision = Some([lattice.verdict_resets().into(), lattice.conflict_revision(), standings.revision()]);
+        let (named, resets) = (lattice.named_winners(), lattice.verdict_resets().into());
+        let revision = Some([resets, lattice.conflict_revision(), standings.revision(), named.places() as u64]);
         if self.revision == revision {
             return Vec::new();
         }
         self.revision = revision;
+        let is_open = |pair: &ConflictingPair| !standings.clears(&pair.conflict) && !pair.conflict.is_named_in(named);
         let mut new = Vec::new();
         for account in lattice.conflicted() {
             let unsearched = Searched { losers: 0, has_repeated_winner: false, pairs: Vec::new() };
             let known = self.accounts.entry(lattice.address(account)).or_insert(unsearched);
-            known.pairs.retain(|pair| !standings.clears(&pair.conflict));
+            known.pairs.retain(is_open);
             let (losers, has_repeated_winner) = (lattice.losers_of(account), lattice.has_repeated_winner(account));
             let is_unchanged = (known.losers, known.has_repeated_winner) == (losers, has_repeated_winner);
             // An account with so many losers is never cleared, so it needs no later conflict.
@@ -41,7 +44,7 @@ impl OpenConflicts {
                 continue;
             }
             let mut pairs = ConflictingPair::in_lattice(lattice, account);
-            pairs.retain(|pair| !standings.clears(&pair.conflict));
+            pairs.retain(is_open);
             new.extend(pairs.iter().filter(|pair| known.pairs.iter().all(|known| known.conflict != pair.conflict)));
             *known = Searched { losers, has_repeated_winner, pairs };
         }

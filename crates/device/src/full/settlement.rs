@@ -263,8 +263,13 @@ impl<D: Disk> Full<D> {
     /// Until it signs checkpoints, it may lack the losers or the repayments that a standing would speak of. So it may while a
     /// bundle is partly in.
     pub(crate) fn may_sign_standings(&self) -> bool {
+        self.may_name_winners() && !self.sessions.is_admitting()
+    }
+
+    /// A checkpoint counts on a ledger that is signing only once the notaries have stored it.
+    pub(crate) fn may_name_winners(&self) -> bool {
         let is_signing = self.settlement().is_some_and(|report| report.state == SettlementState::Signing);
-        is_signing && self.next_network.is_none() && !self.lattice.is_changing_key() && !self.sessions.is_admitting()
+        is_signing && self.next_network.is_none() && !self.lattice.is_changing_key()
     }
 
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.

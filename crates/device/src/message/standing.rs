@@ -1,11 +1,16 @@
 //! The ledger's word on accounts, and how neighbours compare what they hold of it.
 
+use kestrel_lattice::Network;
 use kestrel_lattice::bounded::at_most;
 use kestrel_proof::AccountStanding;
 use serde::{Deserialize, Serialize};
 
 /// Names the ledger key that signed some standings. Only one end of a link may know of a new key.
 pub(crate) type KeyTag = u64;
+
+pub(crate) fn key_tag(network: &Network) -> KeyTag {
+    network.ledger().address().prefix()
+}
 
 pub(crate) const PARTS: usize = 16;
 
@@ -26,12 +31,19 @@ pub struct StandingMessage {
     pub(crate) summaries: Vec<(Prefix, Summary)>,
 }
 
-/// The addresses that start with some hex digits.
+impl StandingMessage {
+    /// A message that brings these standings of this network's ledger.
+    pub fn of(network: &Network, standings: Vec<AccountStanding>) -> Self {
+        Self { key: key_tag(network), standings, summaries: Vec::new() }
+    }
+}
+
+/// The keys that start with some hex digits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Prefix {
     pub(crate) digits: u8,
     pub(crate) value: u64,
 }
 
-/// For each next digit, the XOR of the fingerprints of the standings there. It is 0 if there are none.
+/// For each next digit, the XOR of the fingerprints of the items there. It is 0 if there are none.
 pub(crate) type Summary = [u64; PARTS];

@@ -7,8 +7,7 @@ use kestrel_lattice::{Address, Network};
 use kestrel_proof::{AccountStanding, Standings};
 use kestrel_store::{Disk, File, RecordLog, ReplaceError};
 
-use super::key_tag;
-use crate::message::standing::KeyTag;
+use crate::message::standing::{KeyTag, key_tag};
 
 /// The file of standings in a data folder. It is made when the first one comes.
 pub const STANDINGS_FILE: &str = "standings.log";

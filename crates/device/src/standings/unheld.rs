@@ -2,6 +2,7 @@
 //!
 //! A full node takes a block only with its past. If every copy of a losing branch's first block is gone, a light wallet may still have a
 //! later one, and so flags the account. Only a standing ends that. So the proof is expedited to the ledger, which signs one.
+//! A named winner flags its account in the same way, and a ledger that was restored may have lost the rival.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ const MOST_ACCOUNTS: usize = 4096;
 #[derive(Default)]
 pub(super) struct UnheldConflicts {
     by_account: BTreeMap<Address, Unheld>,
+    /// How many places had a name at the last look.
+    named_places: usize,
 }
 
 struct Unheld {
@@ -35,18 +38,38 @@ impl UnheldConflicts {
         else {
             return;
         };
+        let seq = evidence.runs().iter().map(|run| run.last().seq).fold(u32::MAX, u32::min);
+        self.add(now, conflict, seq);
+    }
+
+    /// Takes note of the named winners that have no rival here.
+    fn review_names(&mut self, now: Duration, lattice: &Lattice<impl BlockStore>) {
+        let named = lattice.named_winners();
+        if self.named_places == named.places() {
+            return;
+        }
+        self.named_places = named.places();
+        for winner in named.batches().values().flat_map(|batch| &batch.winners) {
+            if lattice.account(&winner.account).is_some_and(|it| lattice.at_seq(it, winner.seq).nth(1).is_none()) {
+                self.add(now, Conflict::before(winner), winner.seq);
+            }
+        }
+    }
+
+    fn add(&mut self, now: Duration, conflict: Conflict, seq: u32) {
+        let account = conflict.account();
         let is_news = match self.by_account.get(&account) {
             Some(known) => known.conflict < conflict,
             None => self.by_account.len() < MOST_ACCOUNTS,
         };
         if is_news {
-            let seq = evidence.runs().iter().map(|run| run.last().seq).fold(u32::MAX, u32::min);
             self.by_account.insert(account, Unheld { conflict, seq, reviewed_at: now });
         }
     }
 
     /// The good findings that would clear some of them now.
     pub fn poll<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, standings: &Standings) -> Vec<Finding> {
+        self.review_names(clock.now(), lattice);
         self.by_account.retain(|_, unheld| !standings.clears(&unheld.conflict));
         let (flags, mut findings) = (Flags::from_blocks(lattice), Vec::new());
         for (address, unheld) in &mut self.by_account {

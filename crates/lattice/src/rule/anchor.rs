@@ -27,12 +27,18 @@ enum Obstacle {
     Missing(BlockId),
     /// The checkpoint would undo an anchor, so it never counts; unless it is a repeat, whose head is then skipped.
     Contradiction,
+    /// It would anchor the rival of a named winner, which is an equivocation.
+    NamedRival,
 }
 
 impl Attempt {
     /// Takes what [`BlockStore::checkpoint_by_refs`] gives.
     pub fn new((checkpoint, held): (Checkpoint, Vec<Ref>)) -> Self {
         Self { checkpoint, held, branches: Vec::new(), obstacle: None }
+    }
+
+    pub fn contradicts_name(&self) -> bool {
+        matches!(self.obstacle, Some(Obstacle::NamedRival))
     }
 
     /// Ids that the checkpoint needs. All that it needs and is not held is among them, or in their accounts' past.
@@ -49,7 +55,7 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn try_to_anchor(&mut self, attempt: &mut Attempt) -> Option<Vec<Ref>> {
         match attempt.obstacle {
             Some(Obstacle::Missing(id)) => _ = self.find(&id)?,
-            Some(Obstacle::Contradiction) => return None,
+            Some(Obstacle::Contradiction | Obstacle::NamedRival) => return None,
             None => {}
         }
         self.prefetch(attempt.held.iter().skip(attempt.branches.len()).take_while(|at| at.0 < self.len()).take(256));
@@ -105,6 +111,9 @@ impl<S: BlockStore> Lattice<S> {
         if branch.is_empty() || anchored > 0 && self.winner(account, anchored - 1) != Some(at) {
             return Err(Obstacle::Contradiction);
         }
+        if self.has_rival_of_named(&branch) {
+            return Err(Obstacle::NamedRival);
+        }
         branch.reverse();
         Ok((account, branch))
     }
@@ -135,7 +144,8 @@ impl<S: BlockStore> Lattice<S> {
                 self.unanchored.remove(&account);
             }
             self.finalise_losers(account, places.clone());
-            self.bury_missing(account, places);
+            self.release_names(account, places.clone());
+            self.bury_missing(self.address(account), places, None);
         }
         blocks
     }

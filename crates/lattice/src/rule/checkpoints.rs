@@ -233,9 +233,8 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn void_checkpoints(&mut self, stands: u64, pending_to: u64) {
         if stands < self.last_checkpoint().0 {
             let last_hash = self.checkpoints_numbered(stands).next().map(|last| last.hash(&self.network));
-            let Checkpoints { counted, recent, is_switching, .. } = &mut self.checkpoints;
-            counted.truncate(stands as usize);
-            (*recent, *is_switching) = (Recent::default(), true);
+            self.checkpoints.counted.truncate(stands as usize);
+            self.begin_switch();
             self.checkpoints.last_hash = last_hash.unwrap_or_default();
         }
         let Checkpoints { pending, equivocation, next, resets, .. } = &mut self.checkpoints;
@@ -258,7 +257,14 @@ impl<S: BlockStore> Lattice<S> {
             }
             return false;
         }
+        if self.is_named_otherwise(number, &hash) {
+            self.note_equivocation(number);
+            return false;
+        }
         let Some(anchored) = self.try_to_anchor(&mut attempt) else {
+            if attempt.contradicts_name() {
+                self.note_equivocation(number);
+            }
             self.checkpoints.next = Some(attempt);
             return false;
         };
@@ -268,10 +274,22 @@ impl<S: BlockStore> Lattice<S> {
         if !self.is_switching() {
             self.checkpoints.recent.add(anchored);
         }
+        if self.has_false_name(number) {
+            self.note_equivocation(number);
+        }
         true
     }
 
-    fn note_equivocation(&mut self, number: u64) {
+    pub(super) fn forget_attempt(&mut self) {
+        self.checkpoints.next = None;
+    }
+
+    /// Keeps every verdict as it is, until the new ledger key's repeats count.
+    pub(super) fn begin_switch(&mut self) {
+        (self.checkpoints.recent, self.checkpoints.is_switching) = (Recent::default(), true);
+    }
+
+    pub(super) fn note_equivocation(&mut self, number: u64) {
         self.checkpoints.equivocation = Some(self.equivocation().map_or(number, |known| known.min(number)));
     }
 }

@@ -45,7 +45,7 @@ pub(super) enum Source {
     /// Any other held block.
     Other(Ref),
     Missing(BlockId),
-    /// An id that is not held, and whose place is anchored to another block.
+    /// An id that is not held, and whose place the ledger has given to another block.
     Dead(BlockId),
 }
 
@@ -270,14 +270,14 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Ends the wait for any missing id at these places, which have been anchored to other blocks.
-    pub(super) fn bury_missing(&mut self, account: Acct, places: Range<u32>) {
+    /// Ends the wait for any missing id at these places, which the ledger has given to other blocks. A `named` winner may be missing too.
+    pub(super) fn bury_missing(&mut self, account: Address, places: Range<u32>, named: Option<Hash>) {
         if self.claims.of_missing.is_empty() {
             return;
         }
-        let account = self.address(account);
         let first_at = |seq| (BlockId { account, seq, hash: Hash::default() }, Acct(0));
-        let dead = self.claims.of_missing.extract_if(first_at(places.start)..first_at(places.end), |_, _| true);
+        let is_dead = |(id, _): &(BlockId, Acct), _: &mut Ref| Some(id.hash) != named;
+        let dead = self.claims.of_missing.extract_if(first_at(places.start)..first_at(places.end), is_dead);
         for (named, claim) in dead {
             self.claims.of_dead.insert(named);
             self.to_review.push(claim);

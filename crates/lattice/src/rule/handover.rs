@@ -1,6 +1,7 @@
 //! Following a [`crate::Handover`].
 //!
-//! A node that has counted a checkpoint which the handover voids is *switching*. It goes back to the last checkpoint
+//! A node that has counted a checkpoint which the handover voids is *switching*, and so is one that goes by a
+//! winner which the old key named. It goes back to the last checkpoint
 //! that stands, and counts on from there, but anchors nothing, so that all its verdicts stay as they were. Once it has
 //! counted the new key's last repeat of an old checkpoint, it works every verdict out again from the store. So nothing
 //! that was final is ever seen to be provisional, and in the end no verdict depends on which side the node was on.
@@ -8,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::Lattice;
-use crate::{Acct, BlockId, BlockStore, Checkpoint, Hash};
+use crate::{Acct, BlockId, BlockStore, Checkpoint, Hash, NamedWinners};
 
 impl<S: BlockStore> Lattice<S> {
     /// Whether its verdicts still rest on checkpoints that a handover has voided.
@@ -87,6 +88,11 @@ impl<S: BlockStore> Lattice<S> {
         self.network = new;
         self.void_checkpoints(stands.unwrap_or(carrier.number - 1), u64::MAX);
         self.checkpoints.handover = Some(index);
+        self.named = NamedWinners::default();
+        if !self.enforced.is_empty() {
+            self.begin_switch();
+        }
+        self.replay_winners(false);
     }
 
     /// Whether the latest ledger key's last repeat counts. False if the key has never been replaced.
@@ -100,11 +106,13 @@ impl<S: BlockStore> Lattice<S> {
             self.rebuild();
         }
         self.drop_unproved();
+        self.enforce_held_winners();
     }
 
     /// Works every verdict out again, from the blocks and checkpoints that are not void.
     pub(super) fn rebuild(&mut self) {
         let (old, blocks, revisions) = (std::mem::take(&mut self.checkpoints), self.len(), self.revisions());
+        let named = std::mem::take(&mut self.named);
         replace_with::replace_with_or_abort(self, |old| Self {
             void: old.void,
             refusals: old.refusals,
@@ -124,6 +132,8 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.replay_to(blocks);
         while self.count_next_checkpoint() {}
+        self.named = named;
+        self.enforce_held_winners();
         self.take_effect();
         self.index_payees();
         self.statuses.revisions += revisions + 1;

@@ -19,6 +19,7 @@ mod estates;
 mod evict;
 mod handover;
 mod lien;
+mod named;
 mod order;
 mod outcome;
 mod postings;
@@ -57,7 +58,7 @@ pub use status::{BlockStatus, Verdict};
 
 use crate::debts::WriteOff;
 use crate::{
-    Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, Network, Proof, Record, Ref,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, NamedWinners, Network, Proof, Record, Ref,
     StoredProof,
 };
 
@@ -112,6 +113,8 @@ pub struct Lattice<S> {
     write_off: WriteOff,
     write_offs_set: u32,
     checkpoints: Checkpoints,
+    named: NamedWinners,
+    enforced: named::Enforced,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
     merge: Option<void::Merge>,
@@ -155,11 +158,14 @@ impl<S: BlockStore> Lattice<S> {
         if let Some(first) = lattice.store.unfinished_merge() {
             lattice.begin_merge(first);
         }
+        lattice.replay_winners(false);
         lattice.replay(seen);
         if let Some(carrier) = network.handover() {
             lattice.insert_checkpoint(carrier);
             lattice.update();
         }
+        lattice.replay_winners(true);
+        lattice.update();
         lattice
     }
 
@@ -195,6 +201,8 @@ impl<S: BlockStore> Lattice<S> {
             write_off: WriteOff::default(),
             write_offs_set: 0,
             checkpoints: Checkpoints::default(),
+            named: NamedWinners::default(),
+            enforced: Default::default(),
             void: BTreeSet::new(),
             merge: None,
             bulk: Default::default(),
@@ -380,15 +388,19 @@ impl<S: BlockStore> Lattice<S> {
         if self.will_be_past_close(record) {
             self.past_close.insert((record.account, at));
         }
-        if self.at_seq(record.account, record.seq).next().is_some() {
-            self.of_mut(record.account).forked = true;
-            self.conflicted.insert(record.account);
+        if self.at_seq(record.account, record.seq).next().is_some() || self.is_rival_of_named(record) {
+            self.note_fork(record.account);
         }
         self.compete(at, record);
         self.index_source(at);
         self.index_succession(at, record);
         self.adopt_orphans(at);
         at
+    }
+
+    fn note_fork(&mut self, account: Acct) {
+        self.of_mut(account).forked = true;
+        self.conflicted.insert(account);
     }
 
     fn count_new_payee(&mut self, record: &Record) {

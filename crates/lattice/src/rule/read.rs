@@ -53,12 +53,16 @@ impl<S: BlockStore> Lattice<S> {
         self.claims.missing().filter(move |id| last.replace(*id) != Some(*id))
     }
 
-    /// Covers the last checkpoint that counts, and every provisional block with its verdict.
+    /// Covers the last checkpoint that counts, every provisional block with its verdict, and the named winners that are not anchored.
     ///
     /// It is built on a sum, which a determined cheat can make collide: show it, and take it as a hint, no more.
     pub fn digest(&self) -> Hash {
-        let sum = self.statuses.sum.map(u64::to_le_bytes);
-        Hash(self.network.hasher(b'd').update(&self.last_checkpoint().1.0).update(sum.as_flattened()).finalize().into())
+        let (mut hasher, sum) = (self.network.hasher(b'd'), self.statuses.sum.map(u64::to_le_bytes));
+        hasher.update(&self.last_checkpoint().1.0).update(sum.as_flattened());
+        if !self.enforced.is_empty() {
+            hasher.update(self.enforced.sum());
+        }
+        Hash(hasher.finalize().into())
     }
 
     /// Covers all that is held: the digest, how many blocks there are, and those that have lost for good.
@@ -224,7 +228,7 @@ impl<S: BlockStore> Lattice<S> {
         self.of(account).settled_balance
     }
 
-    /// Whether two blocks are held for one of its sequence numbers.
+    /// Whether two blocks are held for one of its sequence numbers, or one is held and the ledger has named another.
     pub fn is_forked(&self, account: Acct) -> bool {
         self.of(account).forked
     }

@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 11;
+const VERSION: u32 = 12;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {
@@ -68,6 +68,8 @@ impl<S: BlockStore> Lattice<S> {
             write_off: _,
             write_offs_set: _,
             checkpoints,
+            named: _,
+            enforced,
             void: _,
             minted,
             settled_minted,
@@ -83,7 +85,7 @@ impl<S: BlockStore> Lattice<S> {
         put(&mut out, &(VERSION, store.checkpoints(), accounts.len()));
         put(&mut out, &(others, orphans, unsettled_receives, conflicted, repeaters, minted));
         put(&mut out, &(liens, withheld, settled_minted, past_close));
-        put(&mut out, succession);
+        put(&mut out, &(succession, enforced));
         statuses.encode(&mut out);
         claims.encode(&mut out);
         checkpoints.encode(&mut out);
@@ -119,7 +121,7 @@ impl<S: BlockStore> Lattice<S> {
         let (seen, count): (u32, usize) = take(bytes)?;
         let small = take(bytes)?;
         let settlement = take(bytes)?;
-        let succession = take(bytes)?;
+        let (succession, enforced) = take(bytes)?;
         let large =
             (super::Statuses::decode(bytes)?, super::Claims::decode(bytes)?, super::Checkpoints::decode(bytes)?);
         let mut accounts: Vec<Account> = self.accounts.iter().map(|_| Account::default()).collect();
@@ -132,7 +134,7 @@ impl<S: BlockStore> Lattice<S> {
         self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted, self.past_close) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
-        self.succession = succession;
+        (self.succession, self.enforced) = (succession, enforced);
         let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
         self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();
         if self.checkpoints.handover.is_some() {

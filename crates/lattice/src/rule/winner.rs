@@ -1,4 +1,4 @@
-//! Step 1. Among a winner's children the lowest hash wins, unless a checkpoint has chosen another.
+//! Step 1. Among a winner's children the lowest hash wins, unless the ledger has chosen another.
 //!
 //! Only a block's own account matters here. The sources of receives play no part.
 
@@ -32,7 +32,7 @@ impl<S: BlockStore> Lattice<S> {
         let prev = self.prev(at, record);
         let follows_winner = seq == 0 || prev.is_some() && winners.get(seq - 1) == prev;
         let is_lowest = || winners.get(seq).is_none_or(|holder| record.hash < self.record(holder).hash);
-        if follows_winner && seq >= self.anchored(record.account) && is_lowest() {
+        if follows_winner && seq >= self.anchored(record.account) && is_lowest() && !self.is_rival_of_named(record) {
             self.demote_from(record.account, seq);
             self.promote(at, record);
         } else if self.is_dead_or_follows_dead(at, record) {
@@ -54,12 +54,19 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.demote_from(account, seq + agreed as u32);
         branch[agreed..].iter().for_each(|at| self.promote(*at, &self.record(*at)));
-        while let Some(next) = self.winners(account).last().and_then(|head| self.children(head).next()) {
+        self.promote_successors(account);
+    }
+
+    /// Extends an account's winners by the lowest hashes that are not dead.
+    pub(super) fn promote_successors(&mut self, account: Acct) {
+        while let Some(head) = self.winners(account).last()
+            && let Some(next) = { self.children(head).find(|child| !self.status(*child).is_final) }
+        {
             self.promote(next, &self.record(next));
         }
     }
 
-    /// Makes final the account's other blocks that the new anchors at `places` have killed, and all that follows them.
+    /// Makes final the account's other blocks that the new anchors or names at `places` have killed, and all that follows them.
     ///
     /// It stops at the first later place that can have none, so a long branch above that costs nothing.
     pub(super) fn finalise_losers(&mut self, account: Acct, places: Range<u32>) {
@@ -80,10 +87,16 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Whether this id's place is anchored to another block. It need not be held.
+    /// Whether the ledger has anchored or named another block at this id's place. Neither need be held.
     pub fn is_dead(&self, id: &BlockId) -> bool {
-        let anchor = self.account(&id.account).and_then(|account| self.winner(account, id.seq));
-        anchor.is_some_and(|at| self.is_anchored(at) && self.record(at).hash != id.hash)
+        let named = || Some(self.enforced_winner(&id.account, id.seq)?.hash);
+        self.anchor_at(id).or_else(named).is_some_and(|hash| hash != id.hash)
+    }
+
+    /// The hash of the block that is anchored at this id's place.
+    pub(super) fn anchor_at(&self, id: &BlockId) -> Option<Hash> {
+        let at = self.winner(self.account(&id.account)?, id.seq)?;
+        if self.is_anchored(at) { Some(self.store.hash(at)) } else { None }
     }
 
     /// Whether a block is waiting because some of its own account's past is missing.
@@ -94,6 +107,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Step 4, for a block that is no winner.
     fn is_dead_or_follows_dead(&self, at: Ref, record: &Record) -> bool {
         record.seq < self.of(record.account).anchored
+            || self.is_rival_of_named(record)
             || match self.prev(at, record).map(|prev| self.status(prev)) {
                 Some(prev) => prev.verdict == Verdict::Lost && prev.is_final,
                 None => self.block(at).prev_id().is_some_and(|prev| self.is_dead(&prev)),
@@ -119,7 +133,7 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// Makes losers of an account's winners from `seq` on.
-    fn demote_from(&mut self, account: Acct, seq: u32) {
+    pub(super) fn demote_from(&mut self, account: Acct, seq: u32) {
         self.rewind(account, seq);
         while self.height(account) > seq
             && let Some(at) = self.of_mut(account).chain.pop()
@@ -127,6 +141,9 @@ impl<S: BlockStore> Lattice<S> {
             let record = self.record(at);
             self.lose(at, &record);
             self.remove_claim(at, &record);
+            if record.seq == self.anchored(account) {
+                self.unanchored.remove(&account);
+            }
         }
     }
 

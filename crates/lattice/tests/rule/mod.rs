@@ -3,13 +3,14 @@
 mod archived;
 mod cases;
 mod lien;
+mod named_winners;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
     Address, Amount, Block, BlockId, BlockStore, Body, Checkpoint, Forcing, Hash, Lattice, MemoryStore, Posting,
-    PostingHistory, Ref, Verdict, plain,
+    PostingHistory, Ref, StoredWinners, Verdict, WinnerBatch, plain,
 };
 use proptest::prelude::{ProptestConfig, TestCaseError, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
@@ -17,6 +18,7 @@ use rand::prelude::*;
 enum Item {
     Block(Block),
     Checkpoint(Checkpoint),
+    Winners(WinnerBatch),
 }
 
 /// What a ledger draws its treatment of a send from, until a cheat's grace has ended.
@@ -33,6 +35,12 @@ fn insert(lattice: &mut Lattice<MemoryStore>, item: &Item) {
     match item {
         Item::Block(block) => _ = lattice.insert(&lattice.network().id(block), block, None),
         Item::Checkpoint(checkpoint) => _ = lattice.insert_checkpoint(checkpoint),
+        Item::Winners(batch) => {
+            lattice.update();
+            let (ledger, was_enforced) = (lattice.network().ledger().address(), lattice.would_enforce(batch));
+            lattice.store_mut().named_winners.push(StoredWinners { ledger, was_enforced, batch: batch.clone() });
+            lattice.insert_winners(batch);
+        }
     }
 }
 

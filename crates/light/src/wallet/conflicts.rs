@@ -1,7 +1,8 @@
 //! The accounts whose provisional money a light wallet calls risky: those with a conflict that no good standing has
 //! cleared, and those with a bad standing.
 //!
-//! The proofs of conflicts are kept apart from its other evidence, since their blocks need not chain back to anything.
+//! The proofs of conflicts are kept apart from its other evidence, since their blocks need not chain back to anything. A named
+//! winner shows its conflict by itself, so the wallet neither keeps nor fetches a proof of that one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,8 @@ pub(super) struct Conflicts {
     long_bytes: usize,
     /// The device keeps these in a file of their own, and hands them over after each start.
     standings: Standings,
+    /// The conflicts whose winners the ledger has named, cleared or not, each as [`Conflict::before`] gives it.
+    named: BTreeSet<Conflict>,
 }
 
 impl Conflicts {
@@ -36,6 +39,24 @@ impl Conflicts {
 
     pub fn follow_ledger_key(&mut self, network: &Network) {
         self.standings.follow(network);
+        self.named.clear();
+    }
+
+    /// Takes a named winner in the place of the proof of its conflict.
+    pub fn add_named(&mut self, winner: &BlockId) {
+        self.named.insert(Conflict::before(winner));
+        self.forget(winner.account, |conflict| matches!(conflict, Conflict::After(fork) if fork.seq == winner.seq - 1));
+    }
+
+    fn is_named(&self, conflict: &Conflict) -> bool {
+        let Conflict::After(fork) = conflict else { return false };
+        self.named.contains(&Conflict::before(&BlockId { seq: fork.seq.saturating_add(1), ..*fork }))
+    }
+
+    /// An account's latest conflict that has a named winner.
+    fn last_named(&self, account: &Address) -> Option<&Conflict> {
+        let last = BlockId { account: *account, seq: u32::MAX, ..BlockId::FIRST };
+        self.named.range(Conflict::somewhere_in(*account)..=Conflict::After(last)).next_back()
     }
 
     fn of(&self, account: &Address) -> &[(Conflict, Evidence)] {
@@ -44,12 +65,12 @@ impl Conflicts {
 
     /// Whether an account is known to have had a conflict, even one that is cleared.
     pub fn has_had_conflict(&self, account: &Address) -> bool {
-        self.proofs.contains_key(account) || self.standings.finding(account).is_some_and(|finding| finding.is_forked)
+        self.proofs.contains_key(account) || self.last_named(account).is_some() || self.standings.finding(account).is_some_and(|finding| finding.is_forked)
     }
 
     /// Whether any account may have had one.
     pub fn has_any(&self) -> bool {
-        !self.proofs.is_empty() || self.standings.iter().len() > 0
+        !self.proofs.is_empty() || !self.named.is_empty() || self.standings.iter().len() > 0
     }
 
     /// Whether it has room for no more, so that any account may be one that it was warned of.
@@ -58,7 +79,9 @@ impl Conflicts {
     }
 
     fn flag(&self, network: &Network, account: &Address) -> Option<Flag> {
-        let flag = self.of(account).iter().map(|(conflict, _)| conflict.flag()).max().max(self.standings.flag(account));
+        let named = self.last_named(account).filter(|conflict| !self.standings.clears(conflict));
+        let conflicts = self.of(account).iter().map(|(conflict, _)| conflict).chain(named);
+        let flag = conflicts.map(Conflict::flag).max().max(self.standings.flag(account));
         if flag == Some(Flag::Conflict) && is_agency(network, account) { None } else { flag }
     }
 
@@ -70,7 +93,7 @@ impl Conflicts {
             _ if *conflict == Conflict::somewhere_in(conflict.account()) => false,
             known @ [.., (mildest, _)] => known.len() < Conflict::MOST_AN_ACCOUNT || mildest < conflict,
         };
-        would_be_kept && !self.knows(conflict) && !self.standings.clears(conflict)
+        would_be_kept && !self.knows(conflict) && !self.standings.clears(conflict) && !self.is_named(conflict)
     }
 
     fn knows(&self, conflict: &Conflict) -> bool {
@@ -147,14 +170,18 @@ impl Conflicts {
         if !self.standings.insert(network, standing) {
             return false;
         }
-        let mut known = self.proofs.remove(&standing.account()).unwrap_or_default();
-        for (_, proof) in known.extract_if(.., |(conflict, _)| standing.finding.clears(conflict)) {
+        self.forget(standing.account(), |conflict| standing.finding.clears(conflict));
+        true
+    }
+
+    fn forget(&mut self, account: Address, is_over: impl Fn(&Conflict) -> bool) {
+        let mut known = self.proofs.remove(&account).unwrap_or_default();
+        for (_, proof) in known.extract_if(.., |(conflict, _)| is_over(conflict)) {
             self.release(&proof);
         }
         if !known.is_empty() {
-            self.proofs.insert(standing.account(), known);
+            self.proofs.insert(account, known);
         }
-        true
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
@@ -194,14 +221,16 @@ impl LightWallet {
         true
     }
 
-    /// The conflicts that it knows of, and that are not cleared.
+    /// The conflicts that it knows of, and that are neither cleared nor have a named winner.
     pub fn conflicts(&self) -> impl Iterator<Item = Conflict> {
         self.conflicts.iter()
     }
 
-    /// The accounts that have such a conflict, or a bad standing.
+    /// The accounts that have an uncleared conflict, or a bad standing.
     pub fn flagged(&self) -> BTreeSet<Address> {
-        self.conflicts.proofs.keys().copied().chain(self.standings().flagged()).collect()
+        let named = self.conflicts.named.iter().filter(|conflict| !self.standings().clears(conflict));
+        let conflicted = self.conflicts.proofs.keys().copied().chain(named.map(Conflict::account));
+        conflicted.chain(self.standings().flagged()).collect()
     }
 
     /// Why an account is among those.

@@ -384,7 +384,7 @@ impl Holdings {
         let network = self.held.network().clone();
         let witnessed = Vec::from_iter(self.witnessed().map(|id| (*id, signed_runs(&self.held, id))));
         // The old lattice goes first, or the heap would have both.
-        self.held = PartialLattice::new(network.clone());
+        self.held.clear();
         let accounts = self.held.insert(&evidence.clone().trusted(&network)).accounts;
         for (id, runs) in witnessed.into_iter().filter(|(id, _)| !self.held.holds(id)) {
             self.unrooted.entry(id).or_insert(runs);

@@ -35,7 +35,8 @@ pub struct Entry {
     pub claim: Option<BlockId>,
     /// For a payment to the owner, whether she is sure that she has signed no other receive of it.
     pub is_first_claim: bool,
-    /// Once nothing more can happen to it: the number of the newest root that its verdict may rest on.
+    /// Once nothing more can happen to it: the number of the newest root that its verdict may rest on. If it may rest on a named
+    /// winner, that is `u64::MAX`, since any new ledger key voids those.
     pub closed_at: Option<u64>,
 }
 
@@ -770,7 +771,9 @@ impl Payments {
         };
         let entry = Entry { terms, judgement, claim, is_first_claim, closed_at: None, ..old };
         if self.is_over(held, send, &entry) {
-            return Some(Entry { closed_at: Some(held.last_root()), ..entry });
+            let may_rest_on_name =
+                judgement.verdict == Verdict::Lost && held.named_winners().of(send.account).next().is_some();
+            return Some(Entry { closed_at: Some(if may_rest_on_name { u64::MAX } else { held.last_root() }), ..entry });
         }
         Some(entry)
     }

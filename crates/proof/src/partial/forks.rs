@@ -1,7 +1,7 @@
 //! Which branch of a fork wins. The ledger's choice stands where it is known, and otherwise the lowest hash wins.
 //!
 //! An account's own leaves show that choice. So does any send that a payee's leaf has settled, since only an anchored
-//! send is settled, and all the blocks before it are anchored too.
+//! send is settled, and all the blocks before it are anchored too. And the ledger may have named the winner.
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
 
@@ -12,7 +12,7 @@ impl PartialLattice {
     /// The winner among the held blocks that follow an id directly.
     pub(super) fn winner_after(&self, parent: BlockId) -> Option<BlockId> {
         let chosen = self.children(parent).find(|id| self.is_anchored(id) || self.is_on_settled_branch(id));
-        chosen.or_else(|| self.children(parent).next())
+        chosen.or_else(|| self.children(parent).find(|id| !self.named.kill(id)))
     }
 
     /// Notes the branches that these changes show to be settled. That revises their accounts.

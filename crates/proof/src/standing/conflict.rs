@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Lattice, Network, second_receive_among};
+use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Lattice, NamedWinners, Network, second_receive_among};
 use serde::{Deserialize, Serialize};
 
 use crate::{Builder, Evidence, PartialLattice, Prover, TooLarge, Verified};
@@ -42,6 +42,16 @@ impl Conflict {
     /// A conflict of which nothing is known but the account. Any good standing clears it.
     pub fn somewhere_in(account: Address) -> Self {
         Self::After(BlockId { account, ..BlockId::FIRST })
+    }
+
+    /// The conflict that a named winner shows. The name does not say which block it follows.
+    pub fn before(winner: &BlockId) -> Self {
+        Self::After(BlockId { account: winner.account, seq: winner.seq.saturating_sub(1), ..BlockId::FIRST })
+    }
+
+    /// Whether the ledger has named its winner. That says all that its proof would.
+    pub fn is_named_in(&self, named: &NamedWinners) -> bool {
+        matches!(self, Self::After(fork) if named.at(&fork.account, fork.seq.saturating_add(1)).is_some())
     }
 
     /// Whose it is.

@@ -52,6 +52,7 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         self.lattice.accounts_in_question().next().is_none()
             && self.standings.iter().len() == 0
             && self.unheld.is_empty()
+            && self.lattice.enforced_winners().next().is_none()
     }
 
     /// Why an account's provisional money is risky, if it is.
@@ -128,7 +129,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
     /// The flag that the lattice's own blocks need not show.
     fn heard(&self, account: Acct) -> Option<Flag> {
         let address = self.lattice.address(account);
-        let uncleared = self.unheld.iter().filter(|it| it.account() == address && !self.standings.clears(it));
+        let named = self.lattice.last_enforced_winner(account).map(|winner| Conflict::before(&winner));
+        let uncleared = self.unheld.iter().chain(&named).filter(|it| it.account() == address && !self.standings.clears(it));
         uncleared.map(Conflict::flag).max().max(self.standings.flag(&address))
     }
 

@@ -15,14 +15,14 @@ use std::io;
 pub use closed::Closed;
 pub use entry::UNIT;
 pub(crate) use hashes::cost_if_left_out;
-use kestrel_lattice::Network;
+use kestrel_lattice::{Network, StoredWinners};
 use kestrel_sync::transfer::HEAVY;
 pub use segment::{COMMIT_MARKS, Segment};
 
 use crate::archive::Archive;
 use crate::format::{self, ACTIVE_LOG, CUT_MARKER, DRAFT, Header, LOG_DRAFT, List, Numbers, SNAPSHOT};
 use crate::recovery::{self, Damage, Found};
-use crate::{Disk, Error, File, set_aside};
+use crate::{Disk, Error, File, WinnersFile, set_aside};
 
 /// A [`kestrel_lattice::BlockStore`] that outlasts a crash. Reads panic if a file changes underneath.
 pub struct Log<F> {
@@ -40,6 +40,7 @@ pub struct Log<F> {
     /// What recovery found of a bundle whose last part was never committed.
     rest: Option<Vec<u8>>,
     damage: Damage,
+    named_winners: Vec<StoredWinners>,
 }
 
 impl<F: File> Log<F> {
@@ -68,7 +69,7 @@ impl<F: File> Log<F> {
             set_aside::copy(disk, ACTIVE_LOG, active.garbage());
         }
         active.cut_garbage()?;
-        let mut log = Self::new(first, active, found);
+        let mut log = Self::new(first, active, found, WinnersFile::read(disk));
         if is_corrupt {
             log.set_caught_up(false);
             if log.commit().is_ok() {
@@ -84,10 +85,10 @@ impl<F: File> Log<F> {
         let mut found = recovery::find(disk, false)?;
         let first = found.first_header().ok_or(Error::NoLog)?;
         let active = found.active.take().map_or_else(|| Segment::recover(disk.open(ACTIVE_LOG)?, 0), Ok)?;
-        Ok((first.network(), Self::new(first, active, found)))
+        Ok((first.network(), Self::new(first, active, found, WinnersFile::read(disk))))
     }
 
-    fn new(first: Header, mut active: Segment<F>, found: Found<F>) -> Self {
+    fn new(first: Header, mut active: Segment<F>, found: Found<F>, named_winners: Vec<StoredWinners>) -> Self {
         let Found { closed, snapshot, pending, damage, .. } = found;
         if active.written == 0 {
             active.start(closed.last().map_or(first, Closed::next_header));
@@ -103,6 +104,7 @@ impl<F: File> Log<F> {
             is_in_parts: pending.is_some(),
             rest: pending,
             damage,
+            named_winners,
         };
         log.hashes.fit(log.settled_blocks());
         log

@@ -1,7 +1,7 @@
 //! The log as a [`BlockStore`]. Each read finds its segment, and hides whether that has been compacted.
 
 use kestrel_lattice::{
-    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, StoredProof,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, StoredProof, StoredWinners,
 };
 
 use super::entry::{self, RECORD, Tag, UNIT};
@@ -217,6 +217,10 @@ impl<F: File> BlockStore for Log<F> {
 
     fn snapshot(&self) -> Option<&[u8]> {
         Some(snapshot::read(self.snapshot.as_ref()?)?.1)
+    }
+
+    fn named_winners(&self) -> &[StoredWinners] {
+        &self.named_winners
     }
 }
 

@@ -1,12 +1,15 @@
 //! Proving the double spends to a peer at once, when the rest will take a while.
 //!
-//! They go as small bundles of their own, which fill the link while the large one is being packed.
+//! They go as small bundles of their own, which fill the link while the large one is being packed. A gateway passes on to the ledger
+//! those that rival anchored blocks, so that the ledger can name the winners long before the large bundle has crossed.
 
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockStore, Body, Lattice, Ref};
 
-use crate::MissingSet;
+use super::{Context, Message, Output, Sessions};
+use crate::transfer::PieceStore;
+use crate::{MissingSet, Peer, Role};
 use crate::bundle::{self, Draft, MOST_SIGNED};
 
 const FORKS_A_MESSAGE: usize = 64;
@@ -34,24 +37,66 @@ pub(super) fn pack<S: BlockStore>(
             *chosen = point;
         }
     }
-    let mut branches = by_account.into_values().filter_map(|at| signed_branch(lattice, missing, at)).peekable();
-    let mut bundles = Vec::new();
+    let branches = by_account.into_values().filter_map(|at| signed_branch(lattice, missing, at));
+    pack_branches(lattice, missing, |at| missing.blocks.binary_search(at).is_ok(), branches)
+}
+
+/// Takes out of some new heads those that have lost to an anchored block, and packs their branches for the ledger.
+fn pack_for_ledger<S: BlockStore>(lattice: &Lattice<S>, heads: &mut Vec<Ref>) -> Vec<Vec<u8>> {
+    if lattice.is_disputed() {
+        return Vec::new();
+    }
+    let mut branches = Vec::new();
+    heads.retain(|head| {
+        let Some(branch) = dead_branch(lattice, *head) else { return true };
+        branches.push(branch);
+        false
+    });
+    let held = MissingSet { mark: lattice.len(), ..MissingSet::default() };
+    pack_branches(lattice, &held, |at| !lattice.is_anchored(*at), branches.into_iter())
+}
+
+/// The blocks that lead to this one, if they are few and the first has an anchored rival.
+fn dead_branch<S: BlockStore>(lattice: &Lattice<S>, head: Ref) -> Option<Vec<Ref>> {
+    let branch = Vec::from_iter(lattice.lineage(head).take_while(|at| !lattice.is_winner(*at)).take(NEAREST_SIGNATURE));
+    let first = lattice.fields(*branch.last()?);
+    let has_anchored_rival = lattice.is_anchored(first.prev?) && first.seq < lattice.anchored(first.account);
+    if has_anchored_rival { Some(branch) } else { None }
+}
+
+fn pack_branches<S: BlockStore>(
+    lattice: &Lattice<S>,
+    missing: &MissingSet,
+    is_missing: impl Fn(&Ref) -> bool,
+    branches: impl Iterator<Item = Vec<Ref>>,
+) -> Vec<Vec<u8>> {
+    let (mut branches, mut bundles) = (branches.peekable(), Vec::new());
     while branches.peek().is_some() {
         // Each block may bring the `open` of an account that it names, and a reader checks only so many vouchers.
         let mut blocks = Vec::new();
         for _ in 0..FORKS_A_MESSAGE {
             blocks.extend(branches.next_if(|branch| blocks.len() + branch.len() <= MOST_SIGNED).unwrap_or_default());
         }
-        bundles.push(Draft::extract(lattice, &part(lattice, missing, blocks)).encode());
+        bundles.push(Draft::extract(lattice, &part(lattice, missing, &is_missing, blocks)).encode());
     }
     bundles
 }
 
-/// Returns the new heads. A bundle that fails is no offence: the large one has these blocks too.
-pub(super) fn admit<S: BlockStore>(lattice: &mut Lattice<S>, bytes: &[u8]) -> Vec<Ref> {
-    let known = lattice.len();
-    _ = bundle::admit_small(lattice, bytes, FORKS_A_MESSAGE);
-    (known..lattice.len()).map(Ref).filter(|at| lattice.stored_proof(*at).is_some()).collect()
+impl<D: PieceStore> Sessions<D> {
+    /// A bundle that fails is no offence: the large one has these blocks too.
+    pub(super) fn hear_forks<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, bytes: &[u8]) {
+        let known = cx.lattice.len();
+        _ = bundle::admit_small(cx.lattice, bytes, FORKS_A_MESSAGE);
+        let new = (known..cx.lattice.len()).map(Ref);
+        let mut heads = Vec::from_iter(new.filter(|at| cx.lattice.stored_proof(*at).is_some()));
+        let is_ledger = |address| Role::of(cx.lattice.network(), address).anchors();
+        if let Some((&ledger, _)) = self.links.iter().rfind(|(it, link)| **it != peer && is_ledger(&link.session.address)) {
+            for bundle in pack_for_ledger(cx.lattice, &mut heads) {
+                cx.send(ledger, Message::Forks(bundle));
+            }
+        }
+        cx.out.extend(heads.into_iter().map(|at| Output::Announce(peer, at)));
+    }
 }
 
 /// A block, and as few of those after it as will bring a signature.
@@ -66,10 +111,8 @@ fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, poin
 }
 
 /// The part of a missing set that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
-fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, blocks: Vec<Ref>) -> MissingSet {
-    let (mut part, is_missing) = (MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| {
-        whole.blocks.binary_search(at).is_ok()
-    });
+fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, is_missing: &impl Fn(&Ref) -> bool, blocks: Vec<Ref>) -> MissingSet {
+    let mut part = MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) };
     for at in blocks {
         let named = match lattice.block(at).body {
             Body::Send { to, .. } => Some(to),

@@ -1,0 +1,37 @@
+//! The winners that the ledger has named. A payment that is a rival of one, or follows a rival, is rejected for good at once.
+//!
+//! They are not in the wallet's log. The device keeps them in a file of their own, and hands them over at each start.
+
+use kestrel_lattice::{Keyring, StoredWinners, WinnerBatch};
+use kestrel_sync::Clock;
+
+use super::LightWallet;
+
+impl LightWallet {
+    /// Takes an authentic batch that is durable, or will be before anybody hears of it.
+    pub fn add_winners(&mut self, clock: &Clock, batch: &WinnerBatch) {
+        let held = &mut self.holdings.held;
+        if !held.named_winners().is_news(held.network(), batch) {
+            return;
+        }
+        if held.named_winners().contradict(batch) {
+            self.equivocation.get_or_insert((batch.checkpoint, Vec::new()));
+        }
+        let changes = held.insert_winners(batch);
+        batch.winners.iter().for_each(|winner| self.conflicts.add_named(winner));
+        self.payments.invalidate_changed(held, &changes);
+        self.review(clock, false);
+        for account in &changes.accounts {
+            self.watch_tips(clock, *account);
+        }
+    }
+
+    /// Follows the replay of the log, which says who the ledger is.
+    pub(super) fn resume_winners(&mut self, stored: &[StoredWinners]) {
+        if let Some(number) = self.holdings.held.resume_winners(stored) {
+            self.equivocation.get_or_insert((number, Vec::new()));
+        }
+        let batches = self.holdings.held.named_winners().batches().values();
+        batches.flat_map(|batch| &batch.winners).for_each(|winner| self.conflicts.add_named(winner));
+    }
+}
