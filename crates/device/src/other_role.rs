@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
 use kestrel_light::LightWallet;
 use kestrel_proof::{Builder, Conflict, ConflictingPair, Evidence, FullProver, Sources, Verified};
-use kestrel_store::{WinnersFile, Disk, Error, Log};
+use kestrel_store::{Disk, Error, Log, WinnersFile};
 use kestrel_wallet::advice::Warnings;
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, Loss, View};
@@ -113,7 +113,14 @@ fn open_wallet(
         Ok(_) | Err(Error::OtherNetwork) => return Ok(None),
         Err(error) => return Err(error),
     };
-    Ok(Some(LightWallet::open(&network, identity.key.clone(), enrolment.clone(), records, &WinnersFile::read(disk), [0; 32])))
+    Ok(Some(LightWallet::open(
+        &network,
+        identity.key.clone(),
+        enrolment.clone(),
+        records,
+        &WinnersFile::read(disk),
+        [0; 32],
+    )))
 }
 
 /// Whether a light wallet may start, if a full node ran in the folder last.

@@ -7,7 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use kestrel_lattice::Keyring;
 use kestrel_lattice::{
-    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Purpose, Ref, StoredWinners,
+    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Purpose, Ref,
+    StoredWinners,
 };
 use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_light::Record;

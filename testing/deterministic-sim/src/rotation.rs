@@ -5,9 +5,9 @@
 //! A thief then uses the old key against the nodes that know that it is replaced.
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, SecretKey};
+use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, PublicKey, SecretKey, WinnerBatch};
 use kestrel_ledger::{HandoverPlan, Settings, catch_up, record_checkpoints};
-use kestrel_node::Message;
+use kestrel_node::{Message, WinnerMessage};
 use kestrel_store::{Disk, Log, MemoryDisk};
 use kestrel_sync::bundle::Draft;
 use kestrel_sync::{MissingSet, Peer, session};
@@ -80,7 +80,7 @@ impl World {
             let (host, delay) = (self.wallet(0), self.random.millis(2000..=12_000));
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.mislead_host(host) });
         }
-        rival.map_or(Ok(()), |rival| self.show_rival(&rival))
+        rival.map_or(Ok(()), |rival| self.show_rival(&rival, &stolen))
     }
 
     /// In some seeds, has the old key sign one of its numbers again, and adds that to the side that the agency collects.
@@ -104,16 +104,40 @@ impl World {
     }
 
     /// Mostly a wallet's full node gets the rival, before it hears of the new key. One that is behind may count it.
-    fn show_rival(&mut self, rival: &Checkpoint) -> Checked {
+    fn show_rival(&mut self, rival: &Checkpoint, key: &SecretKey) -> Checked {
         let host = self.random.below(self.plan.wallets - self.plan.light_wallets);
         let Some(process) = self.hosts[host].process.as_mut().filter(|it| it.paused_until <= self.now) else {
             return Ok(());
         };
-        if self.random.percent(30) || !rival.is_authentic(process.device.network()) {
+        let is_withheld = self.random.percent(30);
+        if !rival.is_authentic(process.device.network()) {
             return Ok(());
+        }
+        if is_withheld {
+            return self.show_winners_of_rival(host, rival, key);
         }
         trace!(self, "IT IS SHOWN TO HOST {host}");
         process.device.admit(|lattice| lattice.insert_checkpoint(rival));
+        self.flush(host)
+    }
+
+    /// The host gets only a batch that names the rival checkpoint, and passes that on. Its winner is a true one.
+    fn show_winners_of_rival(&mut self, host: usize, rival: &Checkpoint, key: &SecretKey) -> Checked {
+        let Some(winner) = self.oracle.anchored_before(rival.number) else { return Ok(()) };
+        let network = self.hosts[host].process().device.network().clone();
+        let batch = WinnerBatch::sign(&network, key, (rival.number, rival.hash(&network)), vec![winner]);
+        trace!(self, "HOST {host} IS SHOWN A BATCH OF WINNERS THAT NAMES IT");
+        self.coverage.note(Event::NamedEquivocation);
+        self.tell(host, self.hosts[(host + 1) % self.plan.wallets].key, &WinnerMessage::of(&network, batch).into())
+    }
+
+    /// Gives a host one message, on a link that ends at once.
+    fn tell(&mut self, host: usize, from: PublicKey, message: &Message) -> Checked {
+        let (peer, clock) = (Peer(self.serial()), self.hosts[host].clock(self.now));
+        let device = &mut self.hosts[host].process().device;
+        device.link_up(peer, from);
+        device.receive(peer, &message.encode(), clock);
+        device.link_down(peer);
         self.flush(host)
     }
 
@@ -140,15 +164,8 @@ impl World {
         let prev = before.map_or(Default::default(), |before| before.hash(network));
         forged.insert_checkpoint(&Checkpoint::sign(network, key, number, prev, vec![id]));
         let bundle = Draft::extract(&forged, &MissingSet { mark: forged.len(), blocks, ..MissingSet::default() });
-        let message = Message::Session(session::Message::Forks(bundle.encode())).encode();
-
-        let (peer, clock) = (Peer(self.serial()), self.hosts[host].clock(now));
-        let device = &mut self.hosts[host].process().device;
-        device.link_up(peer, thief);
-        device.receive(peer, &message, clock);
-        device.link_down(peer);
         self.coverage.note(Event::StolenLedgerKey);
-        self.flush(host)
+        self.tell(host, thief, &Message::Session(session::Message::Forks(bundle.encode())))
     }
 
     fn empty_lattice(&mut self, mut disk: MemoryDisk) -> Stored {

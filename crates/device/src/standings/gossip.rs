@@ -203,7 +203,8 @@ impl Prefix {
     fn keys(self) -> RangeInclusive<Key> {
         let free_bits = 64 - 4 * u32::from(self.digits);
         let lowest = self.value << free_bits;
-        let key = |start: u64, fill| std::array::from_fn(|index| start.to_be_bytes().get(index).copied().unwrap_or(fill));
+        let key =
+            |start: u64, fill| std::array::from_fn(|index| start.to_be_bytes().get(index).copied().unwrap_or(fill));
         key(lowest, 0)..=key(lowest | ((1 << free_bits) - 1), u8::MAX)
     }
 
@@ -247,7 +248,8 @@ mod tests {
         while ends.iter().any(|end| end.links[&peer].has_work()) {
             for (from, to) in [(0, 1), (1, 0)] {
                 for (_, part) in ends[from].poll(&Clock::at(now), &tables[from], |_| Vec::new()) {
-                    let message = StandingMessage { summaries: part.summaries, ..StandingMessage::of(network, part.items) };
+                    let message =
+                        StandingMessage { summaries: part.summaries, ..StandingMessage::of(network, part.items) };
                     let encoded = postcard::to_stdvec(&message).unwrap();
                     bytes += encoded.len();
                     message.standings.iter().for_each(|standing| _ = tables[to].insert(network, standing));

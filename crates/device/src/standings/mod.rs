@@ -114,7 +114,10 @@ impl<D: Disk> StandingService<D> {
             cx.note_sync(synced);
         }
         for (peer, part) in self.gossip.poll(&cx.clock, role.standings(), |_| Vec::new()) {
-            cx.send(peer, StandingMessage { summaries: part.summaries, ..StandingMessage::of(role.network(), part.items) });
+            cx.send(
+                peer,
+                StandingMessage { summaries: part.summaries, ..StandingMessage::of(role.network(), part.items) },
+            );
         }
     }
 

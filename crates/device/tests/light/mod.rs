@@ -38,6 +38,7 @@ mod limits;
 mod losses;
 mod mixed_faults;
 mod named_heads;
+mod named_winners;
 mod no_cure;
 mod offers;
 mod old_disk_new_key;

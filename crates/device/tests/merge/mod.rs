@@ -7,6 +7,7 @@ mod carried_attacks;
 mod flood_attacks;
 mod floods;
 mod full_disk;
+mod named_winners;
 mod old_disks;
 mod rig;
 mod slices;

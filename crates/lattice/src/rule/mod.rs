@@ -58,8 +58,8 @@ pub use status::{BlockStatus, Verdict};
 
 use crate::debts::WriteOff;
 use crate::{
-    Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, NamedWinners, Network, Proof, Record, Ref,
-    StoredProof,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, NamedWinners, Network, Proof, Record,
+    Ref, StoredProof,
 };
 
 const REPLAYED_AT_ONCE: usize = 64;

@@ -78,7 +78,8 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Reads the store's batches of the present key. Those that had no effect when they came are read only `at_last`.
     pub(super) fn replay_winners(&mut self, at_last: bool) {
-        let due = self.store.named_winners().iter().filter(|it| it.stands(&self.network) && (it.was_enforced || at_last));
+        let due =
+            self.store.named_winners().iter().filter(|it| it.stands(&self.network) && (it.was_enforced || at_last));
         for batch in Vec::from_iter(due.map(|stored| stored.batch.clone())) {
             if self.named.is_news(&self.network, &batch) {
                 self.enforce(&batch);
@@ -103,12 +104,15 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Whether a checkpoint that would anchor this branch contradicts a name.
     pub(super) fn has_rival_of_named(&self, branch: &[Ref]) -> bool {
-        !self.enforced.is_empty() && !self.is_switching() && branch.iter().any(|at| self.is_rival_of_named(&self.record(*at)))
+        !self.enforced.is_empty()
+            && !self.is_switching()
+            && branch.iter().any(|at| self.is_rival_of_named(&self.record(*at)))
     }
 
     /// Whether a batch gives the next checkpoint another hash.
     pub(super) fn is_named_otherwise(&self, number: u64, hash: &Hash) -> bool {
-        !self.is_changing_key() && self.named.of_checkpoints(number..=number).any(|batch| batch.checkpoint_hash != *hash)
+        !self.is_changing_key()
+            && self.named.of_checkpoints(number..=number).any(|batch| batch.checkpoint_hash != *hash)
     }
 
     /// Whether a batch names a winner that the checkpoint which has just counted should have anchored, and has not.

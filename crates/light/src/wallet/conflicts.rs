@@ -45,7 +45,10 @@ impl Conflicts {
     /// Takes a named winner in the place of the proof of its conflict.
     pub fn add_named(&mut self, winner: &BlockId) {
         self.named.insert(Conflict::before(winner));
-        self.forget(winner.account, |conflict| matches!(conflict, Conflict::After(fork) if fork.seq == winner.seq - 1));
+        self.forget(
+            winner.account,
+            |conflict| matches!(conflict, Conflict::After(fork) if fork.seq == winner.seq.saturating_sub(1)),
+        );
     }
 
     fn is_named(&self, conflict: &Conflict) -> bool {
@@ -65,7 +68,9 @@ impl Conflicts {
 
     /// Whether an account is known to have had a conflict, even one that is cleared.
     pub fn has_had_conflict(&self, account: &Address) -> bool {
-        self.proofs.contains_key(account) || self.last_named(account).is_some() || self.standings.finding(account).is_some_and(|finding| finding.is_forked)
+        self.proofs.contains_key(account)
+            || self.last_named(account).is_some()
+            || self.standings.finding(account).is_some_and(|finding| finding.is_forked)
     }
 
     /// Whether any account may have had one.

@@ -773,7 +773,10 @@ impl Payments {
         if self.is_over(held, send, &entry) {
             let may_rest_on_name =
                 judgement.verdict == Verdict::Lost && held.named_winners().of(send.account).next().is_some();
-            return Some(Entry { closed_at: Some(if may_rest_on_name { u64::MAX } else { held.last_root() }), ..entry });
+            return Some(Entry {
+                closed_at: Some(if may_rest_on_name { u64::MAX } else { held.last_root() }),
+                ..entry
+            });
         }
         Some(entry)
     }

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Lattice, NamedWinners, Network, second_receive_among};
+use kestrel_lattice::{
+    Acct, Address, Block, BlockId, BlockStore, Lattice, NamedWinners, Network, second_receive_among,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Builder, Evidence, PartialLattice, Prover, TooLarge, Verified};

@@ -130,7 +130,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
     fn heard(&self, account: Acct) -> Option<Flag> {
         let address = self.lattice.address(account);
         let named = self.lattice.last_enforced_winner(account).map(|winner| Conflict::before(&winner));
-        let uncleared = self.unheld.iter().chain(&named).filter(|it| it.account() == address && !self.standings.clears(it));
+        let uncleared =
+            self.unheld.iter().chain(&named).filter(|it| it.account() == address && !self.standings.clears(it));
         uncleared.map(Conflict::flag).max().max(self.standings.flag(&address))
     }
 

@@ -1,7 +1,8 @@
 //! The log as a [`BlockStore`]. Each read finds its segment, and hides whether that has been compacted.
 
 use kestrel_lattice::{
-    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, StoredProof, StoredWinners,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref,
+    StoredProof, StoredWinners,
 };
 
 use super::entry::{self, RECORD, Tag, UNIT};

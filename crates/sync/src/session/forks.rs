@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{BlockStore, Body, Lattice, Ref};
 
 use super::{Context, Message, Output, Sessions};
+use crate::bundle::{self, Draft, MOST_SIGNED};
 use crate::transfer::PieceStore;
 use crate::{MissingSet, Peer, Role};
-use crate::bundle::{self, Draft, MOST_SIGNED};
 
 const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
@@ -90,7 +90,9 @@ impl<D: PieceStore> Sessions<D> {
         let new = (known..cx.lattice.len()).map(Ref);
         let mut heads = Vec::from_iter(new.filter(|at| cx.lattice.stored_proof(*at).is_some()));
         let is_ledger = |address| Role::of(cx.lattice.network(), address).anchors();
-        if let Some((&ledger, _)) = self.links.iter().rfind(|(it, link)| **it != peer && is_ledger(&link.session.address)) {
+        if let Some((&ledger, _)) =
+            self.links.iter().rfind(|(it, link)| **it != peer && is_ledger(&link.session.address))
+        {
             for bundle in pack_for_ledger(cx.lattice, &mut heads) {
                 cx.send(ledger, Message::Forks(bundle));
             }
@@ -111,7 +113,12 @@ fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, poin
 }
 
 /// The part of a missing set that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
-fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, is_missing: &impl Fn(&Ref) -> bool, blocks: Vec<Ref>) -> MissingSet {
+fn part<S: BlockStore>(
+    lattice: &Lattice<S>,
+    whole: &MissingSet,
+    is_missing: &impl Fn(&Ref) -> bool,
+    blocks: Vec<Ref>,
+) -> MissingSet {
     let mut part = MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) };
     for at in blocks {
         let named = match lattice.block(at).body {

@@ -60,6 +60,7 @@ pub fn records(bytes: &[u8]) {
         format!("requests-{owner}.log"),
         ORDER_TAGS_FILE.into(),
         VOUCHERS_FILE.into(),
+        kestrel_store::WINNERS_FILE.into(),
     ];
     _ = match files.get(usize::from(*choice)) {
         Some(name) => RecordLog::open::<()>(&mut disk, name.clone()).unwrap().0.append(&[Raw(record)]),
@@ -71,7 +72,11 @@ pub fn records(bytes: &[u8]) {
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
-    let small_files = (0..7).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
+    let small_files = (0..8).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
+    let (network, ledger) = (&WORLD.fixture.network, &WORLD.fixture.ledger);
+    let batch = kestrel_lattice::WinnerBatch::sign(network, ledger, (9, Default::default()), vec![WORLD.head(VICTIM)]);
+    let winners = postcard::to_stdvec(&(7u8, ledger.public().address(), true, batch)).unwrap();
+    let small_files = small_files.chain([winners]);
     let entries = super::RECORDS.iter().filter(|bytes| postcard::from_bytes::<LogEntry>(bytes).is_ok());
     small_files.chain(entries.map(|entry| [&[u8::MAX], &entry[..]].concat())).collect()
 }

@@ -1,9 +1,9 @@
-//! Signed statements and rare messages: blocks with purposes, notes, standings, write-offs, closing orders and disputes. Each is
-//! changed before it is signed, so that the change gets past the signature.
+//! Signed statements and rare messages: blocks with purposes, notes, standings, named winners, write-offs, closing orders and
+//! disputes. Each is changed before it is signed, so that the change gets past the signature.
 
-use kestrel_device::{ClosingMessage, NoteMessage, NoteStep, NoteTag, StandingMessage, WriteOffMessage};
+use kestrel_device::{ClosingMessage, NoteMessage, NoteStep, NoteTag, StandingMessage, WinnerMessage, WriteOffMessage};
 use kestrel_lattice::fixture::{named_send, repayment, send};
-use kestrel_lattice::{Block, BlockId, Body, ClosingOrder, Day, Domain, Hash, Run, debts::WriteOff};
+use kestrel_lattice::{Block, BlockId, Body, ClosingOrder, Day, Domain, Hash, Run, WinnerBatch, debts::WriteOff};
 use kestrel_light::{Query, Question, Request, WatchRequest};
 use kestrel_node::Message;
 use kestrel_proof::{AccountStanding, Evidence, Finding};
@@ -35,7 +35,7 @@ pub fn statements(bytes: &[u8]) {
         }
         let own = signed[input.below(signed.len())];
         let any = if input.below(2) == 0 { own } else { WORLD.blocks[input.below(WORLD.blocks.len())].0 };
-        let messages = match input.below(10) {
+        let messages = match input.below(12) {
             0..=2 => vec![block(&mut input, own, any, &mut signed)],
             3 => note(&mut input, own),
             4 => vec![standing(&mut input, any)],
@@ -46,6 +46,7 @@ pub fn statements(bytes: &[u8]) {
                 let list = DisputeList { checkpoint: 2, has_rivals: true, minutes_left: 1, blocks };
                 vec![session::Message::Disputes(mutated(&mut input, list)).into()]
             }
+            10 | 11 => vec![winners(&mut input, own)],
             _ => {
                 let sample = &super::MESSAGES[input.below(super::MESSAGES.len())];
                 vec![mutated(&mut input, Message::decode(sample).unwrap())]
@@ -100,6 +101,16 @@ fn standing(input: &mut Input, head: BlockId) -> Message {
     let standing = AccountStanding::sign(network, &WORLD.fixture.ledger, mutated(input, finding));
     let fields = (network.ledger().address().prefix(), vec![standing], vec![((1u8, 1u64), [1u64; 16])]);
     let message: StandingMessage = postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap();
+    mutated(input, message).into()
+}
+
+/// A stolen ledger key can reject any payment until it is replaced, so this names blocks only in the cheat's account.
+fn winners(input: &mut Input, own: BlockId) -> Message {
+    let network = &WORLD.fixture.network;
+    let (checkpoint, seq, hash) = mutated(input, ((9, Hash::default()), own.seq, own.hash));
+    let batch = WinnerBatch::sign(network, &WORLD.fixture.ledger, checkpoint, vec![BlockId { seq, hash, ..own }]);
+    let fields = (network.ledger().address().prefix(), Some(batch), vec![((1u8, 1u64), [1u64; 16])]);
+    let message: WinnerMessage = postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap();
     mutated(input, message).into()
 }
 

@@ -61,6 +61,7 @@ impl News {
             Message::Light(Light::Root(_) | Light::ShortReport(_))
             | Message::Gossip(gossip::Message::Checkpoints(_))
             | Message::Standings(_)
+            | Message::Winners(_)
             | Message::Owner(kestrel_wallet::Message::HeadReply(_)) => self.has_signed_news = true,
             Message::Session(
                 session::Message::Heads(..) | session::Message::Frame(_, session::Frame::Reconcile(_)),

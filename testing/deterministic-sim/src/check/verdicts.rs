@@ -110,7 +110,8 @@ impl World {
         let (checkpoints, hash) = in_a_row.last().map_or(lattice.last_checkpoint(), |(_, held)| held);
         // A node that holds void checkpoints is compared with those that hold the same.
         let void = self.oracle.void_checkpoints.contains_key(&hash).then_some(hash);
-        let known = *self.oracle.opinions.entry((observed.sum, checkpoints, void)).or_insert(opinion);
+        let named = Vec::from_iter(lattice.enforced_winners());
+        let known = *self.oracle.opinions.entry((observed.sum, checkpoints, void, named)).or_insert(opinion);
         ensure!(known == opinion, "{name} disagrees with a device that held the same blocks");
 
         // The plain rule is slow, so it is asked most often where a mistake is likeliest.
@@ -135,7 +136,8 @@ impl World {
         let process = self.hosts[host].process.as_ref().expect("it is running");
         let lattice = process.device.lattice();
         let known: BTreeSet<_> = lattice.conflicted().map(|cheat| lattice.address(cheat)).collect();
-        let proven = conflicted(process.observed.by_id().map(|held| (&held.id, &held.block.body)));
+        let mut proven = conflicted(process.observed.by_id().map(|held| (&held.id, &held.block.body)));
+        proven.extend(process.observed.rivalled(lattice.enforced_winners()));
         ensure!(known == proven, "{name} finds conflicts in {known:?}, and its blocks prove {proven:?}");
         Ok(())
     }
@@ -164,7 +166,7 @@ impl Oracle {
                 self.settled.insert((number + 1, owner), balance);
             }
         }
-        self.opinions.retain(|(_, checkpoints, _), _| *checkpoints < first);
+        self.opinions.retain(|(_, checkpoints, ..), _| *checkpoints < first);
     }
 
     /// The number of a checkpoint, or if it is void, that of one that stands and anchors the same.
