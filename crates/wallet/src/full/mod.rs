@@ -175,8 +175,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let mut later = lattice.others(account).rev().take_while(|at| lattice.record(*at).seq > head.seq);
         let has_gap = later.any(|at| lattice.status(at).verdict == Verdict::Waiting);
         // Whatever she signed at a named place would be dead, and the winner there may have been her retry.
-        let lacks_winner = lattice.last_enforced_winner(account).is_some_and(|winner| winner.seq > head.seq);
-        if has_gap || lacks_winner { None } else { Some(head) }
+        if lattice.last_enforced_winner(account).is_some_and(|winner| winner.seq > head.seq) {
+            return None;
+        }
+        if has_gap { None } else { Some(head) }
     }
 
     fn may_be_forged(&self, id: &BlockId) -> bool {
