@@ -10,6 +10,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [lien](lien.md) | Money that comes after a forced send is forfeited, in logarithmic time. |
 | | [the-ledger-never-guesses](the-ledger-never-guesses.md) | Arrears give no cheat's hour, gateways keep the roster, and a second process asks before it denies. |
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
+| | [named-winners](named-winners.md) | The ledger signs each fork's winner, so that a rival is dead without the history. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
 | | [optional-fields](optional-fields.md) | A send can have an order tag and a due date, and pays for them only if it does. |
 | | [returns](returns.md) | A grant names its missing send, and its payee returns it if that comes. |

@@ -34,7 +34,8 @@ struct Counterfactual<'a> {
     failed: i128,
 }
 
-pub(super) fn check(observed: &Observed, coverage: &mut Coverage) -> Checked {
+/// `named` has the accounts whose forks only the ledger's named winners prove.
+pub(super) fn check(observed: &Observed, named: Vec<Address>, coverage: &mut Coverage) -> Checked {
     let mut accounts: BTreeMap<Address, Account> = BTreeMap::new();
     for held in observed.by_id().rev().filter(|held| held.outcome.verdict != Verdict::Lost) {
         accounts.entry(held.id.account).or_default().to_come.push(held);
@@ -46,6 +47,7 @@ pub(super) fn check(observed: &Observed, coverage: &mut Coverage) -> Checked {
         claimed: BTreeSet::new(),
         failed: 0,
     };
+    world.cheats.extend(named);
     while accounts.values_mut().map(|account| world.play(account)).sum::<usize>() > 0 {}
 
     let mut lost = 0;

@@ -76,7 +76,7 @@ impl World {
     }
 
     /// Invariant 3, for payments. Of each that has a provisional verdict, the wallet can show a stranger a proof that gives
-    /// the same. [`World::check_receipt`] and [`World::check_witnessed`] have the part on receipts.
+    /// the same, given the named winners that every device gets. [`World::check_receipt`] and [`World::check_witnessed`] have the part on receipts.
     pub(super) fn check_proofs_are_kept(&mut self, host: usize) -> Checked {
         let wallet = wallet(&self.hosts[host]);
         let (held, owner) = (wallet.held(), self.hosts[host].address);
@@ -88,6 +88,7 @@ impl World {
             }
             let mut builder = Builder::new(held, usize::MAX);
             let mut stranger = PartialLattice::new(held.network().clone());
+            held.named_winners().batches().values().for_each(|batch| _ = stranger.insert_winners(batch));
             if builder.add_payment(&payee, send, Sources::Fewest).is_ok() {
                 stranger.insert(&builder.finish().trusted(held.network()));
             }

@@ -81,7 +81,8 @@ impl World {
         }
         observed.forfeited = lattice.forfeits().map(|(send, cents)| (lattice.id(send), cents)).collect();
         if has_bounce {
-            bounces::check(observed, &mut self.coverage).map_err(on_host)?;
+            bounces::check(observed, observed.rivalled(lattice.enforced_winners()), &mut self.coverage)
+                .map_err(on_host)?;
         }
 
         let mut opinion = blake3::Hasher::new();

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId, Hash, StoredWinners, Verdict, WinnerBatch};
+use kestrel_ledger::Tip;
 use kestrel_store::{RecordLog, WINNERS_FILE};
 
 use super::{Observed, Oracle};
@@ -38,14 +39,16 @@ impl Oracle {
 
 impl World {
     pub(super) fn check_winners(&mut self, host: usize) -> Checked {
-        let owner = self.hosts[host].address;
+        let (owner, released) = (self.hosts[host].address, self.oracle.released());
         let process = self.hosts[host].process();
         let (named, seen) = (process.device.named_winners(), &mut process.observed.winners);
         seen.own_seq = named.of(owner).next_back().map_or(0, |winner| winner.seq);
         if !seen.batches.iter().eq(named.batches().keys()) {
             let new = named.batches().iter().filter(|(hash, _)| !seen.batches.contains(hash));
             let new = Vec::from_iter(new.map(|(_, batch)| batch.clone()));
-            seen.batches = named.batches().keys().copied().collect();
+            // A ledger that crashes may leave a batch whose checkpoint only its database has. That one is checked again later.
+            let released = named.batches().iter().filter(|(_, batch)| batch.checkpoint <= released);
+            seen.batches = released.map(|(hash, _)| *hash).collect();
             new.iter().try_for_each(|batch| self.check_batch_of_winners(host, batch))?;
         }
         if self.plan.is_light(host) { Ok(()) } else { self.check_enforced(host) }
@@ -55,12 +58,16 @@ impl World {
         let (name, number) = (&self.hosts[host].name, batch.checkpoint);
         let is_void = self.oracle.void_checkpoints.contains_key(&batch.checkpoint_hash);
         let is_released = self.oracle.checkpoints.get(&number) == Some(&batch.checkpoint_hash);
-        ensure!(is_released || is_void, "{name} holds winners of a checkpoint {number} that is not safe");
+        let tip = Tip { number, hash: batch.checkpoint_hash };
+        let is_stored = self.replicas.all().iter().all(|it| it.tips.contains(&tip) || it.lost.contains(&tip));
+        let is_unseen = number > self.oracle.released() && is_stored;
+        ensure!(is_released || is_void || is_unseen, "{name} holds winners of a checkpoint {number} that is not safe");
         let ledger = self.hosts[host].process.as_ref().expect("it is running").device.network().ledger().address();
         for winner in &batch.winners {
             self.oracle.named.insert((ledger, *winner));
             let anchor = self.oracle.anchors.get(winner);
-            ensure!(anchor.is_some_and(|at| *at <= number || is_void), "{name} holds a false name: {winner:?}");
+            let is_true = anchor.is_some_and(|at| *at <= number || is_void);
+            ensure!(is_true || is_unseen, "{name} holds a false name: {winner:?}");
         }
         let mut disk = super::durable::synced(&self.hosts[host].disk);
         disk.set_fuse(None);
