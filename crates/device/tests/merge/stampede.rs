@@ -94,6 +94,23 @@ fn the_ledger_opens_twelve_reconciliations_at_once_and_those_that_stall_keep_no_
 }
 
 #[test]
+fn gateways_that_wait_for_a_reconciliation_send_their_blocks_meanwhile() {
+    let catchments = catchments(GATEWAYS);
+    let mut mesh = star(&SHARED, &catchments);
+    anchor(&mut mesh);
+    let checkpoint = mesh.phones[LEDGER].lattice().checkpoints_numbered(1).next().unwrap();
+    mesh.phones.iter_mut().for_each(|phone| _ = phone.admit(|lattice| lattice.insert_checkpoint(&checkpoint)));
+    mesh.phones[LEDGER].set_config(Config { reconciled_accounts: 400, ..Config::DEFAULT });
+    mesh.meddler = Box::new(|from, message| if from == LEDGER && is_frame(&message) { vec![] } else { vec![message] });
+    (1..=GATEWAYS).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(|mesh| mesh.now.as_secs() >= 20);
+    let ledger = mesh.phones[LEDGER].lattice();
+    let has_arrived = |catchment: &&History| catchment.heads.values().all(|head| ledger.find(head).is_some());
+    // The other twelve are in reconciliations that stall.
+    assert_eq!(catchments.iter().filter(has_arrived).count(), GATEWAYS - 12);
+}
+
+#[test]
 fn a_payment_that_a_slow_session_has_held_back_calls_for_no_second_session() {
     let (mut mesh, is_stalled) = (settled_star(1), Rc::new(Cell::new(true)));
     mesh.cut_off(1);

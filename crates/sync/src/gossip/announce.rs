@@ -132,6 +132,12 @@ impl Announcer {
         self.links.entry(peer).and_modify(|link| link.is_on_hold = is_on_hold);
     }
 
+    pub fn note_kept_waiting(&mut self, clock: &Clock, peer: Peer, is_waiting: bool) {
+        if let Some(uploads) = self.links.get_mut(&peer).and_then(|link| link.uploads.as_mut()) {
+            uploads.reannouncer.set_waiting(clock.now(), is_waiting && !peer.is_circuit());
+        }
+    }
+
     pub fn drop_held(&mut self, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_on_hold) {
             link.held_back.clear();
@@ -186,6 +192,8 @@ impl Announcer {
             };
             let has_company = has_new_tip && (is_wide || link.is_paced);
             if link.is_on_hold {
+                let again = link.uploads.as_mut().map_or(Vec::new(), |it| it.reannouncer.take_due(clock, lattice));
+                again.into_iter().for_each(|at| link.add(at, 0, true));
                 link.set_aside_backlog(lattice);
             } else {
                 link.queue.append(&mut link.held_back);
@@ -256,8 +264,15 @@ impl Link {
 
     /// Leaves in the queue only what may pass a hold.
     fn set_aside_backlog(&mut self, lattice: &Lattice<impl BlockStore>) {
-        let must_wait = |at: &Ref, _: &mut u8| !self.uploads.as_ref().is_some_and(|it| it.may_pass_hold(lattice, *at));
-        self.held_back.extend(self.queue.extract_if(.., must_wait));
+        let Some(uploads) = &mut self.uploads else { return self.held_back.append(&mut self.queue) };
+        for (at, hops) in std::mem::take(&mut self.queue) {
+            if uploads.may_pass_hold(lattice, at) {
+                uploads.note_announced(lattice, at);
+                self.queue.insert(at, hops);
+            } else {
+                self.held_back.insert(at, hops);
+            }
+        }
     }
 
     /// Queues the blocks that the feed has not brought in time, or all that were left to it if checkpoints have stopped.

@@ -8,6 +8,7 @@
 //! | `name`, `compact` | short forms of a block's id and of a run |
 //! | `announce` | whom to tell of a new block, and when |
 //! | `upload` | when to send the ledger a block unasked |
+//! | `reannounce` | telling a busy ledger of the blocks that are not final |
 //! | `fetch` | which peer to ask for which block |
 //! | `serve` | answering such a request |
 //! | `admit`, `orphans` | taking in the answer, and what it lacks |
@@ -23,6 +24,7 @@ mod fetch;
 mod message;
 mod name;
 mod orphans;
+mod reannounce;
 mod refusals;
 mod serve;
 mod sources;
@@ -151,6 +153,11 @@ impl Gossip {
     /// Keeps announcements from a peer that is catching up in some other way, or lets them go again.
     pub fn hold(&mut self, peer: Peer, is_on_hold: bool) {
         self.announcer.hold(peer, is_on_hold);
+    }
+
+    /// Says whether this peer is the ledger, and is keeping this node waiting for a session.
+    pub fn note_kept_waiting(&mut self, clock: &Clock, peer: Peer, is_waiting: bool) {
+        self.announcer.note_kept_waiting(clock, peer, is_waiting);
     }
 
     /// Drops the announcements that are on hold, since the peer is about to learn of those blocks anyway.

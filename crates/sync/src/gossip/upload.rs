@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 
+use super::reannounce::Reannouncer;
 use super::{BACKLOG, Form, Name, Want};
 
 /// A block that the ledger has asked for earns one point, up to this many.
@@ -20,6 +21,7 @@ const LONGEST_PAST_HOLD: usize = 8;
 #[derive(Default)]
 pub(super) struct Uploads {
     points: u32,
+    pub reannouncer: Reannouncer,
     /// The last block of each account that the ledger has been told of. Those that are anchored are forgotten now and then.
     announced: BTreeMap<Acct, Ref>,
 }
@@ -44,13 +46,14 @@ impl Uploads {
                 self.announced.clear();
             }
         }
-        self.announced.insert(lattice.fields(at).account, at);
+        let last = self.announced.entry(lattice.fields(at).account).or_insert(at);
+        *last = at.max(*last);
     }
 
     /// Whether the ledger has nearly all that leads to a block, so that the gossip would fetch no part of a backlog for it.
     pub fn may_pass_hold(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
         let account = lattice.fields(at).account;
-        let is_at_ledger = |at: Ref| lattice.is_anchored(at) || self.announced.get(&account) == Some(&at);
+        let is_at_ledger = |at: Ref| lattice.is_anchored(at) || self.announced.get(&account) >= Some(&at);
         !lattice.is_forked(account) && lattice.lineage(at).take(LONGEST_PAST_HOLD + 1).any(is_at_ledger)
     }
 }
