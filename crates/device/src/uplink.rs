@@ -82,6 +82,11 @@ impl<D: Disk> Device<D> {
         Some(halt)
     }
 
+    /// On a ledger, whether it is anchoring a backlog faster than some gateway that holds it can be sent the checkpoints.
+    pub fn is_feed_congested(&self) -> bool {
+        self.full().is_some_and(|full| full.feed.is_congested(full.lattice.last_checkpoint().0, &full.gossip))
+    }
+
     /// The uplinks that are up.
     pub fn uplinks(&self) -> impl Iterator<Item = Uplink> {
         let (ledger, me) = (self.network().ledger(), &self.cx.identity);

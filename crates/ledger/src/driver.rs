@@ -141,6 +141,7 @@ impl Driver {
             settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
             settlement.hear_write_off(device.known_write_off());
             settlement.set_storage_full(device.is_storage_full());
+            settlement.set_feed_congested(device.is_feed_congested());
             settlement.set_questions(device.questions_about_heads());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.report());

@@ -54,6 +54,7 @@ pub struct Settlement {
     questions: u64,
     confirmed_questions: u64,
     is_storage_full: bool,
+    is_feed_congested: bool,
     /// The last commit failed. A database that answers reads may still refuse every write.
     has_commit_failed: bool,
     deadline: Deadline,
@@ -100,6 +101,7 @@ impl Settlement {
             questions: 0,
             confirmed_questions: 0,
             is_storage_full: false,
+            is_feed_congested: false,
             has_commit_failed: false,
             witnesses: Witnesses::new(notaries, now),
             proposed: None,
@@ -213,6 +215,11 @@ impl Settlement {
     /// Says whether the device's disk is full. It then takes no blocks, so that time counts towards no deadline.
     pub fn set_storage_full(&mut self, is_full: bool) {
         self.is_storage_full = is_full;
+    }
+
+    /// While checkpoints are queuing on an uplink, a backlog gets only one in each interval, which such a link can carry.
+    pub fn set_feed_congested(&mut self, is_congested: bool) {
+        self.is_feed_congested = is_congested;
     }
 
     /// Says how many questions about owners' chains the device has been asked. Call it before [`Settlement::prepare`].
@@ -509,7 +516,7 @@ impl Settlement {
             &self.kept,
             &self.signatures,
         );
-        self.finish_entry(lattice, gathered, proposal.is_partial, is_admitting)
+        self.finish_entry(lattice, gathered, proposal.is_partial && !self.is_feed_congested, is_admitting)
     }
 
     /// Writes down a checkpoint that counts here and that the database has lost.

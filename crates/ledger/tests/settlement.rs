@@ -715,3 +715,17 @@ fn the_main_copy_has_no_checkpoint_that_the_mirror_lacks() {
     while process.step(&mut database).is_ok() {}
     assert_eq!(main.tip(), mirror.tip());
 }
+
+#[test]
+fn a_backlog_gets_one_checkpoint_in_each_interval_while_the_feed_is_congested() {
+    for is_congested in [false, true] {
+        let economy = Economy::new(0);
+        let (mut process, mut database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
+        economy.show(&mut process.lattice);
+        process.settlement.set_feed_congested(is_congested);
+        while process.lattice.last_checkpoint().0 == 0 {
+            process.step(&mut database).unwrap();
+        }
+        assert_eq!(process.settlement.due() > process.now, is_congested);
+    }
+}

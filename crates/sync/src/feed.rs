@@ -36,6 +36,8 @@ const WINDOW: u64 = 8;
 const STEP: u64 = 8;
 /// The window for steps, which keeps a long circuit busy.
 const STEP_WINDOW: u64 = 6 * STEP;
+/// So many of a backlog's checkpoints cover an uplink's round trip. Any more are queued on it.
+const IN_FLIGHT: u64 = 4;
 /// A paced push can be longer than a step, so an uplink takes steps only if its ends are further apart than this.
 const UPLINK_LEAD: u64 = 2 * STEP;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
@@ -105,6 +107,8 @@ struct Link {
     left_at: Option<u64>,
     /// The blocks that large bundles have brought here, and that it holds too.
     held: RefRanges,
+    /// The last checkpoint that it has been pushed without those.
+    stepped_to: u64,
     /// When subscribing to it last came to nothing. Anybody can claim to be ahead.
     failed_at: Option<Duration>,
     pace: Pace,
@@ -209,6 +213,15 @@ impl Feed {
         }
     }
 
+    /// Whether the newest checkpoints of a backlog are queuing on some link. A new payment's would wait behind them.
+    /// A subscriber that stops is soon pushed no more, and then no longer counts.
+    pub fn is_congested(&self, counted: u64, gossip: &Gossip) -> bool {
+        self.links.iter().any(|(peer, link)| {
+            link.stepped_to + IN_FLIGHT > counted
+                && link.stepped_to > gossip.tip(*peer).unwrap_or(0).saturating_add(IN_FLIGHT)
+        })
+    }
+
     /// Whether a peer's pushes have several checkpoints each.
     pub fn is_paced(&self, clock: &Clock, peer: Peer) -> bool {
         self.links.get(&peer).is_some_and(|link| link.pace.is_paced(clock))
@@ -274,7 +287,8 @@ impl Feed {
     }
 
     fn push(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, gossip: &Gossip, peer: Peer) {
-        let Some(Link { form, sent, bundled_to, left_at, held, pace, is_waiting, .. }) = self.links.get_mut(&peer)
+        let Some(Link { form, sent, bundled_to, left_at, held, stepped_to, pace, is_waiting, .. }) =
+            self.links.get_mut(&peer)
         else {
             return;
         };
@@ -290,7 +304,7 @@ impl Feed {
             }
             if let Some(BacklogStep { last, bundle }) = self.backlog_steps.after(lattice, after, held) {
                 // Like a delta, it is never sent twice. A copy would fail in the same way.
-                *sent = last;
+                (*sent, *stepped_to) = (last, last);
                 self.out.push((peer, Message::Push(after, bundle)));
                 return clock.wake_after(Timer::NextSlice);
             }

@@ -142,6 +142,24 @@ fn a_gateway_keeps_counting_checkpoints_while_it_forwards_a_valleys_backlog() {
     assert!(uploaded <= bundle && took < 1.1 * floor, "{took} s, where the uplink needs {floor}");
 }
 
+/// The ledger signs at every chance, unless its device says that the feed is congested. Then it signs once a second.
+#[test]
+fn a_ledger_that_heeds_a_congested_feed_keeps_its_gateway_close_behind() {
+    let [heedless, heeding] = [false, true].map(|heeds| {
+        let (mut mesh, mut most_behind) = (bridge_to(&VALLEY), 0);
+        mesh.until(|mesh| {
+            if !heeds || !mesh.phones[LEDGER].is_feed_congested() || mesh.now.subsec_millis() == 0 {
+                anchor_up_to(mesh, 500);
+            }
+            let [ledger, gateway] = [LEDGER, GATEWAY].map(|phone| mesh.phones[phone].lattice());
+            most_behind = most_behind.max(ledger.last_checkpoint().0 - gateway.last_checkpoint().0);
+            gateway.len() - gateway.provisional() > 30_000
+        });
+        most_behind
+    });
+    assert!(heeding <= 8 && heedless > 16, "{heeding} checkpoints behind, against {heedless}");
+}
+
 #[test]
 fn forwarding_goes_on_after_a_cut_or_a_restart_at_either_end_of_the_uplink() {
     for (restarted, percent) in [(None, 30), (Some(GATEWAY), 80), (Some(LEDGER), 50)] {
