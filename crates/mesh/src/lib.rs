@@ -72,6 +72,7 @@ mod planted;
 mod rate;
 mod search;
 mod table;
+mod tap;
 mod timer;
 pub mod wire;
 
@@ -83,4 +84,6 @@ pub use host::{Costs, Host};
 pub use mesh::{LinkId, Mesh, Neighbour, Output, Reach, Request, Role, Ticket, TooLarge, Usage};
 #[cfg(feature = "planted")]
 pub use planted::Bug;
+#[cfg(feature = "planted")]
+pub use tap::{Tap, with_tap};
 pub use timer::{Now, Timer};

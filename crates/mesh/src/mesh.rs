@@ -208,8 +208,9 @@ impl Mesh {
         for (link, pipe) in &mut self.pipes {
             let (distances, heartbeat) = (self.router.take_due(clock, *link), self.heartbeats.take_due(*link));
             let frame = Frame { distances, heartbeat, ..Frame::default() };
-            let frame = pipe
-                .fill(now.uptime, frame, |stream, is_leaving| self.table.next_item(clock, *link, stream, is_leaving));
+            let frame = pipe.fill(now.uptime, frame, |stream, is_leaving| {
+                crate::tap::next_item(*link, stream, || self.table.next_item(clock, *link, stream, is_leaving))
+            });
             frames.extend(frame.map(|frame| (*link, frame)));
         }
         self.costs.frames_sent += frames.len() as u64;

@@ -140,10 +140,7 @@ fn a_crowd_in_the_dead_end_of_a_false_shortcut_is_no_overload() {
     wallets.clone().for_each(|wallet| mesh.join(relay, wallet));
     mesh.wait(90);
     let lie = Message::Light(Light::Shortcut(Some(Route { destination: Destination::Certified, path: vec![[1; 4]] })));
-    for wallet in wallets.clone() {
-        let (link, now) = (mesh.link_between(relay, wallet), mesh.uptime(wallet));
-        mesh[wallet].receive(link, &lie.encode(), now);
-    }
+    wallets.clone().for_each(|wallet| mesh.say(relay, wallet, lie.clone()));
     mesh.wait(5);
     let sends = Vec::from_iter(wallets.map(|wallet| (wallet, mesh.pay(GATEWAY, wallet, 5))));
     mesh.throughout(15, |mesh| sends.iter().all(|(wallet, send)| !mesh.is_final(*wallet, send)));

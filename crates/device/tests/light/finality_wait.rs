@@ -239,7 +239,7 @@ fn a_payment_that_a_leaf_has_passed_is_not_risky_while_its_finality_is_on_the_wa
     let (held_back, reports) = std::sync::mpsc::channel();
     mesh.meddle(move |_, to, message| match message {
         Message::Light(Light::Report(..) | Light::ShortReport(_) | Light::FloodedReport(..)) if to == STALL => {
-            held_back.send(message.encode()).unwrap();
+            held_back.send(message).unwrap();
             Vec::new()
         }
         _ => vec![message],
@@ -252,8 +252,7 @@ fn a_payment_that_a_leaf_has_passed_is_not_risky_while_its_finality_is_on_the_wa
     mesh.wait(3);
     let second = mesh.pay(GATEWAY, STALL, 8);
     mesh.within(2, |mesh| mesh.is_applied(STALL, &second));
-    let (link, now) = (mesh.link_between(STALL, GATEWAY), mesh.uptime(STALL));
-    early_reports.iter().for_each(|report| mesh[STALL].receive(link, report, now));
+    early_reports.into_iter().for_each(|report| mesh.say(GATEWAY, STALL, report));
     mesh.within(5, |mesh| mesh.check(STALL, &first) == Check::Outdated);
     assert_eq!(advice(&mut mesh, STALL, &first), Some(Advice::Wait));
     mesh.cut_off(STALL);

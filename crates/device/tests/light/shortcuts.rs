@@ -301,8 +301,7 @@ fn a_watch_that_comes_back_to_a_relay_does_not_wait_for_itself() {
     mesh.pay(PAYER, JUNCTION, 5);
     mesh.wait(1);
     let [watch] = copies.take().try_into().unwrap();
-    let (link, now) = (mesh.link_between(JUNCTION, STALL), mesh.uptime(JUNCTION));
-    mesh[JUNCTION].receive(link, &watch.encode(), now);
+    mesh.say(STALL, JUNCTION, watch);
     mesh.within(1, |_| !copies.borrow().is_empty());
 }
 

@@ -28,7 +28,7 @@ fn seconds_to_settle_behind_a_liar(lets_some_through: bool) -> u64 {
     mesh.meddle(move |_, to, message| match &message {
         Message::Light(Light::Report(_, report)) if to == WALLET => {
             if report.signed.confirmation.counter == 1 {
-                shared.replace(Some(message.encode()));
+                shared.replace(Some(message.clone()));
             }
             Vec::new()
         }
@@ -42,8 +42,7 @@ fn seconds_to_settle_behind_a_liar(lets_some_through: bool) -> u64 {
         seconds += 1;
         silence = if withheld.borrow().is_some() { silence + 1 } else { 0 };
         if lets_some_through && silence == Timer::SilentRoute.period().as_secs() - 5 {
-            let (link, now) = (mesh.link_between(RELAY, WALLET), mesh.uptime(WALLET));
-            mesh[WALLET].receive(link, &withheld.take().unwrap(), now);
+            mesh.say(RELAY, WALLET, withheld.take().unwrap());
             silence = 0;
         }
     }
