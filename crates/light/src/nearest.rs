@@ -34,8 +34,7 @@ pub struct Nearest {
     /// Since when the ledger has been claimed, and when it was last lost. A short gap does not count.
     healed_at: Duration,
     cut_off_at: Option<Duration>,
-    /// What was claimed before the claim last grew worse, when that was, and how far away.
-    lost: Option<(Destination, Duration, u8)>,
+    is_losing_ledger: bool,
     /// When the ledger last answered through this device, and when any certified node did.
     answered_at: [Option<Duration>; 2],
     /// Since when an ask of this device's has had no word from a certified node, and whether that is long.
@@ -66,6 +65,8 @@ struct Link {
     address: Address,
     up_at: Duration,
     heard: Option<Route>,
+    /// The certified node that it claimed before its claim last grew worse, when that was, and how far away.
+    lost: Option<(Destination, Duration, u32)>,
 }
 
 /// Events.
@@ -83,7 +84,7 @@ impl Nearest {
             is_gateway: false,
             healed_at: Duration::ZERO,
             cut_off_at: None,
-            lost: None,
+            is_losing_ledger: false,
             answered_at: [None; 2],
             silent_since: None,
             has_failed: false,
@@ -93,7 +94,7 @@ impl Nearest {
 
     /// A link has come up.
     pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
-        self.links.insert(peer, Link { address, up_at: clock.now(), heard: None });
+        self.links.insert(peer, Link { address, up_at: clock.now(), heard: None, lost: None });
     }
 
     /// A link has gone down.
@@ -142,20 +143,24 @@ impl Nearest {
     }
 
     fn read_distances(&mut self, clock: &Clock, mesh: &Mesh) {
-        let (now, before, old_distances) = (clock.now(), self.claimed(), self.distances);
+        let (now, before) = (clock.now(), self.claimed());
+        self.is_losing_ledger = mesh.is_losing(Tier::Ledger);
         for (peer, link) in &mut self.links {
             let claimed = mesh.claimed_by(LinkId(peer.0));
             let best = claimed.and_then(|claimed| Some((claimed.best()?, claimed.end)));
-            link.heard = best.map(|((tier, links), end)| route_of(tier.into(), links, end, short(&link.address)));
+            let heard = best.map(|((tier, links), end)| route_of(tier.into(), links, end, short(&link.address)));
+            if let Some(old) = link.heard.as_ref().filter(|old| old.destination.is_trusted())
+                && heard.as_ref().is_none_or(|new| new.destination > old.destination)
+            {
+                link.lost = Some((old.destination, now, old.links() as u32 + 1));
+            }
+            link.heard = heard;
         }
         for tier in TIERS {
             let claims = mesh.links_towards(tier).iter().filter_map(|link| mesh.claimed_by(*link));
             self.distances[tier as usize] = claims.map(|claimed| claimed.links[tier as usize] + 1).min();
         }
         let after = self.claimed();
-        if let Some(before) = before.filter(|before| after.is_none_or(|after| after > *before)) {
-            self.lost = Some((before, now, old_distances[Tier::from(before) as usize].unwrap_or(0)));
-        }
         let [had_ledger, has_ledger] = [before, after].map(|claimed| claimed == Some(Destination::Ledger));
         if had_ledger && !has_ledger {
             self.cut_off_at = Some(now);
@@ -193,6 +198,11 @@ impl Nearest {
     pub fn better_node(&self) -> Option<Destination> {
         let own = self.inputs.and_then(|inputs| inputs.own);
         self.claimed().filter(|best| own.is_none_or(|own| *best < own))
+    }
+
+    /// Whether the distance to the ledger has lately been counting to infinity.
+    pub fn is_losing_ledger(&self) -> bool {
+        self.is_losing_ledger
     }
 
     /// What the ledger's heartbeats show.
@@ -288,15 +298,15 @@ impl Nearest {
             next_hop_since: self.next_hop(None).map(|peer| self.links[&peer].up_at),
             ..Reach::default()
         };
-        if let Some((lost, at, links)) = self.lost.filter(|_| !self.links.is_empty()) {
+        for (lost, at, links) in self.links.values().filter_map(|link| link.lost) {
             if !clock.expired(Timer::RouteMemory, at) {
                 reach = reach.claiming(Some(lost));
             }
             // Each relay holds its distance down in turn. A mere claim gets no time for its length.
-            let links = if answerer.is_some() { links.into() } else { 0 };
+            let links = if answerer.is_some() { links } else { 0 };
             let gap = Timer::RouteMemory.period() + Timer::QueryHop.period() * links;
             let until = at + gap.clamp(Timer::Check.period(), Timer::LongestCheck.period());
-            reach.is_changing = self.claimed().is_none() && !clock.reached(until);
+            reach.is_changing |= self.claimed().is_none() && !clock.reached(until);
             reach.is_proved_changing = reach.is_changing && answerer.is_some();
         }
         reach.proved = reach.claimed.zip(answerer).map(|(claimed, answerer)| claimed.max(answerer));

@@ -119,7 +119,7 @@ impl Asking {
     pub fn ask(&mut self, now: Duration, table: &mut Table, question: Question) -> Digest {
         let kind = question.kind;
         self.take_events(now, table);
-        let follows_loss = self.open.get(&kind).is_some_and(|open| open.has_lost_answers);
+        let follows_loss = kind == Kind::Watch && self.open.get(&kind).is_some_and(|open| open.has_lost_answers);
         self.withdraw(now, table, kind);
         let (digest, waiting_since) = (question.digest(), Some(now));
         let (searching_since, held_since, signed) = (None, None, None);
@@ -143,6 +143,12 @@ impl Asking {
         self.take_events(now, table);
         if self.open.remove(&kind).is_some() {
             table.close_own(self.slot(kind));
+        }
+    }
+
+    pub fn hurry(&mut self, now: Duration, kind: Kind) {
+        if let Some(open) = self.open.get_mut(&kind).filter(|open| open.waiting_since.is_some()) {
+            open.searching_since = Some(open.searching_since.map_or(now, |since| since.min(now)));
         }
     }
 
@@ -184,7 +190,8 @@ impl Asking {
         }
         for (kind, mut open) in std::mem::take(&mut self.open) {
             let needs = open.question.needs;
-            let is_reachable = router.is_claimed(needs) || kind == Kind::LostChain;
+            let is_answered_head = kind == Kind::Head && open.signed.as_ref().is_some_and(|signed| signed.is_settled);
+            let is_reachable = router.is_claimed(needs) || kind == Kind::LostChain || is_answered_head;
             if open.has_just_timed_out(clock, is_reachable) {
                 self.heard.retain(|heard| !matches!(heard, Heard::Silence { kind: other, .. } if *other == kind));
                 self.heard.push(Heard::Silence { kind, question: open.digest });

@@ -60,6 +60,9 @@ pub(crate) struct Router {
     me: Name,
     own: Option<Tier>,
     is_moving: bool,
+    pub is_last_resort: bool,
+    /// When the link to a next hop ended, while that may be about to come back.
+    repairing_since: Option<Duration>,
     /// Grows whenever the ways have been chosen again.
     pub revision: u64,
     /// Whether the ways must be chosen again.
@@ -68,6 +71,7 @@ pub(crate) struct Router {
 
 struct Link {
     neighbour: Neighbour,
+    up_at: Duration,
     claimed: Distances,
     told: Distances,
     told_at: Option<Duration>,
@@ -83,8 +87,12 @@ struct Target {
     /// The distance by the second link, which is what the first is told.
     runner_up: Option<u8>,
     lost_at: Option<Duration>,
+    /// The distance before the present run of rises. A way that is no longer cannot lead back through this device.
+    before_rises: u8,
     rises: u32,
     rose_at: Duration,
+    /// When it last seemed to be counting to infinity, and when a hold-down began for that.
+    counted_at: Option<Duration>,
     held_down_at: Option<Duration>,
     hold_downs: Bucket,
     /// When the nearest link last brought an answer, and when the detour did.
@@ -132,14 +140,20 @@ impl Router {
         Some(self.links.get(&id)?.claimed)
     }
 
-    pub fn link_up(&mut self, id: LinkId, neighbour: Neighbour) {
+    pub fn link_up(&mut self, now: Duration, id: LinkId, neighbour: Neighbour) {
         let (claimed, told) = (Distances::NONE, Distances::NONE);
         let (rises, heard) = Default::default();
-        self.links.insert(id, Link { neighbour, claimed, told, told_at: None, rises, heard });
+        self.links.insert(id, Link { neighbour, up_at: now, claimed, told, told_at: None, rises, heard });
     }
 
-    pub fn link_down(&mut self, id: LinkId) {
-        self.links.remove(&id);
+    pub fn link_down(&mut self, now: Duration, id: LinkId) {
+        let Some(link) = self.links.remove(&id) else { return };
+        // A link that keeps coming and going must not hide the lesser nodes, and a node that restarts is slow to serve again.
+        let was_relay =
+            self.targets.iter().zip(link.claimed.links).any(|(it, links)| it.ways.first == Some(id) && links > 0);
+        if was_relay && now >= link.up_at + Timer::Claim.period() {
+            self.repairing_since = Some(now);
+        }
         self.has_news = true;
     }
 
@@ -186,6 +200,10 @@ impl Router {
         target.distance.is_some() || target.lost_at.is_some()
     }
 
+    pub fn is_losing(&self, tier: Tier) -> bool {
+        self.targets[tier as usize].counted_at.is_some()
+    }
+
     /// Takes in all news and timers. Returns whether any ways have changed.
     pub fn review(&mut self, clock: &mut Clock) -> bool {
         for target in &mut self.targets {
@@ -202,8 +220,14 @@ impl Router {
         }
         for target in &mut self.targets {
             target.lost_at.take_if(|at| clock.expired(Timer::Claim, *at));
+            // Nobody has heard of the loss during a repair.
+            if self.repairing_since.is_some() && target.held_down_at.is_some() {
+                target.held_down_at = self.repairing_since.map(|at| at + Timer::Repair.period());
+            }
             target.held_down_at.take_if(|at| clock.expired(Timer::HoldDown, *at));
+            self.revision += u64::from(target.counted_at.take_if(|at| clock.expired(Timer::Claim, *at)).is_some());
         }
+        self.repairing_since.take_if(|at| clock.expired(Timer::Repair, *at));
         has_changed
     }
 
@@ -236,12 +260,15 @@ impl Router {
         let link = self.links.get_mut(&id)?;
         let mut gap = Timer::AnnounceShorter;
         for ((next, told), rises) in next.links.iter_mut().zip(link.told.links).zip(link.rises) {
-            if *next > told && !clock.reached(rises.ready_at(RISES)) {
+            if *next > told && (self.repairing_since.is_some() || !clock.reached(rises.ready_at(RISES))) {
                 *next = told;
             }
             if *next > told || (told == INFINITE && *next < told) {
                 gap = Timer::Announce;
             }
+        }
+        if self.repairing_since.is_some() && next.links == link.told.links {
+            next.end = link.told.end;
         }
         if next == link.told || link.told_at.is_some_and(|at| !clock.expired(gap, at)) {
             return None;
@@ -258,7 +285,7 @@ impl Router {
         let [_, nearest] = self.ways(tier).next_hops(Some(to));
         match nearest.and_then(|id| self.claimed_by(id)) {
             _ if self.own == Some(Tier::Ledger) => Distances::AT_LEDGER.end,
-            Some(theirs) if self.own < Some(tier) && theirs.best() != Some((Tier::Ledger, 0)) => theirs.end,
+            Some(theirs) if self.own < Some(tier) && theirs.end != Distances::AT_LEDGER.end => theirs.end,
             _ => self.me,
         }
     }
@@ -267,7 +294,7 @@ impl Router {
     fn offer(&self, tier: Tier, to: LinkId) -> u8 {
         let target = &self.targets[tier as usize];
         if self.own >= Some(tier) {
-            return 0;
+            return self.is_last_resort.into();
         }
         match if target.ways.first == Some(to) { target.runner_up } else { target.distance } {
             Some(_) if target.held_down_at.is_some() => INFINITE,
@@ -295,16 +322,25 @@ impl Link {
 impl Target {
     fn follow(&mut self, clock: &Clock, distance: Option<u8>) {
         let has_risen = distance.unwrap_or(INFINITE) > self.distance.unwrap_or(INFINITE);
-        self.distance = distance;
+        let before = std::mem::replace(&mut self.distance, distance);
         if !has_risen {
+            if distance.is_some_and(|links| links <= self.before_rises) {
+                (self.held_down_at, self.counted_at, self.rises) = (None, None, 0);
+            }
             return;
         }
-        self.rises = if clock.is_older(Timer::HoldDown, self.rose_at) { 1 } else { self.rises + 1 };
+        if self.counted_at.is_none() && (self.rises == 0 || clock.is_older(Timer::HoldDown, self.rose_at)) {
+            (self.rises, self.before_rises) = (0, before.unwrap_or(0));
+        }
+        self.rises += 1;
         self.rose_at = clock.now;
         if distance.is_none() {
             self.lost_at = Some(clock.now);
         }
         let is_losing = distance.is_none() || self.rises >= COUNTING_RISES;
+        if is_losing {
+            self.counted_at = Some(clock.now);
+        }
         if is_losing && self.held_down_at.is_none() && self.hold_downs.take(HOLD_DOWNS, clock.now) {
             self.held_down_at = Some(clock.now);
         }

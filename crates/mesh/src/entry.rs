@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::planted::Bug;
 use crate::search::{Search, WIDEST_ROUND};
 use crate::wire::Label;
-use crate::{Answer, Ask, Asker, Digest, Kind, LinkId};
+use crate::{Answer, Ask, Asker, Digest, Kind, LinkId, Tier};
 
 /// Whether an ask can be a replay of an old one. Stale asks are not dropped, since a calendar may be wrong. They have slots,
 /// queues and budgets of their own, so that they hold up no fresh one.
@@ -40,6 +40,9 @@ pub(crate) struct Entry {
     pub is_own: bool,
     /// Whether this device's server has been given it.
     pub is_served: bool,
+    /// The kind of node that it goes towards from here. It is better than the ask needs if this device has passed it on.
+    pub towards: Tier,
+    pub is_passed_on: bool,
     pub came_from: Option<LinkId>,
     pub came_at: Duration,
     /// When its asker last began a round, by the most hopeful neighbour's word.
@@ -90,6 +93,8 @@ impl Entry {
     pub fn new(now: Duration, ask: Ask, subject: Digest, links: u8, came_from: Option<LinkId>) -> Self {
         Self {
             search: Search::unwidened(&ask),
+            towards: ask.question.needs,
+            is_passed_on: false,
             ask: Arc::new(ask),
             subject,
             links,
@@ -113,6 +118,12 @@ impl Entry {
 
     pub fn is_settled(&self) -> bool {
         self.reply.as_ref().is_some_and(|reply| reply.is_settled)
+    }
+
+    /// An answered head stays open when its way to the node is lost, or everybody behind that place would ask the ledger again.
+    /// A watch tells its asker of a later block too.
+    pub fn outlives_its_path(&self) -> bool {
+        self.ask.question.kind == Kind::Head && self.is_settled()
     }
 
     pub fn is_delivered(&self) -> bool {

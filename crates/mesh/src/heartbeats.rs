@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::distances::Router;
 use crate::timer::{Clock, Timer};
-use crate::{Costs, Host, LinkId};
+use crate::{Costs, Host, LinkId, Tier};
 
 const MOST_BODY_BYTES: usize = 128;
 
@@ -35,6 +36,9 @@ type Number = (u64, u32);
 pub(crate) struct Heartbeats {
     newest: Option<Heartbeat>,
     newest_at: Duration,
+    /// The link that brought it, and whether the ledger has had a finite distance since.
+    came_by: Option<LinkId>,
+    has_had_distance: bool,
     /// How many have come in a row, each before the last had lapsed. It is 0 if the newest has lapsed.
     streak: u32,
     /// When one last came that is too far from this device's calendar to be believed, unless that is long ago.
@@ -107,6 +111,7 @@ impl Heartbeats {
         let has_lapsed = clock.is_older(Timer::LiveHeartbeat, self.newest_at);
         self.streak = if has_lapsed { 1 } else { self.streak.saturating_add(1) };
         (self.newest, self.newest_at) = (Some(heartbeat), clock.now);
+        (self.came_by, self.has_had_distance) = (Some(id), false);
         for (other, link) in &mut self.links {
             link.is_owed = *other != id;
         }
@@ -133,11 +138,14 @@ impl Heartbeats {
     }
 
     /// Any other device calls this. A village that is cut off learns that from the distance, and need not wait for the
-    /// silence. But a heartbeat may outrun the distance, so that gets a moment to follow.
-    pub fn review(&mut self, clock: &mut Clock, is_ledger_claimed: bool) {
+    /// silence. But a heartbeat may outrun the distance, or go further than any, so it counts while its link stands.
+    pub fn review(&mut self, clock: &mut Clock, router: &Router) {
         self.misdated_at.take_if(|at| clock.expired(Timer::LiveHeartbeat, *at));
-        let lifetime = if is_ledger_claimed { Timer::LiveHeartbeat } else { Timer::Claim };
-        if self.streak > 0 && clock.expired(lifetime, self.newest_at) {
+        let has_distance = router.distance(Tier::Ledger).is_some();
+        self.has_had_distance |= has_distance;
+        let has_link = self.came_by.is_some_and(|id| self.links.contains_key(&id));
+        let has_way = has_distance || has_link && (router.is_claimed(Tier::Ledger) || !self.has_had_distance);
+        if self.streak > 0 && (!has_way || clock.expired(Timer::LiveHeartbeat, self.newest_at)) {
             self.streak = 0;
         }
     }

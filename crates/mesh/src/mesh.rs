@@ -133,7 +133,7 @@ impl Mesh {
     pub fn link_up(&mut self, now: Now, link: LinkId, neighbour: Neighbour) {
         self.link_down(now, link);
         self.pipes.insert(link, Pipe::default());
-        self.router.link_up(link, neighbour);
+        self.router.link_up(now.uptime, link, neighbour);
         self.heartbeats.link_up(link);
         self.table.link_up(link, neighbour);
     }
@@ -141,7 +141,7 @@ impl Mesh {
     /// A link has ended.
     pub fn link_down(&mut self, now: Now, link: LinkId) {
         self.pipes.remove(&link);
-        self.router.link_down(link);
+        self.router.link_down(now.uptime, link);
         self.heartbeats.link_down(link);
         self.table.link_down(now.uptime, link);
     }
@@ -192,7 +192,7 @@ impl Mesh {
         if self.role == Role::Ledger {
             self.heartbeats.beat(clock, host);
         } else {
-            self.heartbeats.review(clock, self.router.is_claimed(Tier::Ledger));
+            self.heartbeats.review(clock, &self.router);
         }
         self.asking.poll(clock, host, &mut self.table, &self.router, self.heartbeats.are_coming());
         self.table.sweep(clock);
@@ -233,12 +233,17 @@ impl Mesh {
         self.router.distance(tier)
     }
 
+    /// Whether that distance has lately been counting to infinity, so that it most likely leads nowhere.
+    pub fn is_losing(&self, tier: Tier) -> bool {
+        self.router.is_losing(tier)
+    }
+
     /// What the neighbour on a link last claimed.
     pub fn claimed_by(&self, link: LinkId) -> Option<Distances> {
         self.router.claimed_by(link)
     }
 
-    /// Changes whenever the result of one of the last four calls may have.
+    /// Changes whenever the result of one of the last five calls may have.
     pub fn revision(&self) -> u64 {
         self.router.revision
     }
@@ -297,6 +302,11 @@ impl Mesh {
         self.asking.stands(kind)
     }
 
+    /// Somebody has begun to wait for the answer to this question, so it widens as soon as any other would.
+    pub fn hurry(&mut self, now: Now, kind: Kind) {
+        self.asking.hurry(now.uptime, kind);
+    }
+
     /// Closes a question with none to follow, as a head is closed once the owner has signed.
     pub fn withdraw(&mut self, now: Now, kind: Kind) {
         self.asking.withdraw(now.uptime, &mut self.table, kind);
@@ -341,6 +351,16 @@ impl Mesh {
     /// What has come since the last call.
     pub fn requests(&mut self) -> Vec<Request> {
         std::mem::take(&mut self.table.requests)
+    }
+
+    /// Sends an ask on to the ledger instead of answering it. It comes again if the ledger goes out of reach.
+    pub fn pass_on(&mut self, ticket: Ticket) {
+        self.table.pass_on(ticket);
+    }
+
+    /// Says whether this is a process of the ledger that a gateway should use only if it has no other.
+    pub fn set_last_resort(&mut self, is_last_resort: bool) {
+        self.router.is_last_resort = is_last_resort;
     }
 
     /// Ends an ask that has been answered. Its asker hears of that, and asks again.

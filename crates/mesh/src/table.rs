@@ -120,13 +120,16 @@ impl Table {
             self.drop_outbound(slot, id);
             self.entries.entry(slot).and_modify(|entry| _ = entry.outbound.remove(&id));
             self.drop_inbound(now, slot, id);
-            self.lose_source(now, slot, Some(id));
+            if self.links.is_empty() || !self.entries.get(&slot).is_some_and(Entry::outlives_its_path) {
+                self.lose_source(now, slot, Some(id));
+            }
         }
     }
 
     pub fn set_serves(&mut self, now: Duration, serves: Option<Tier>) {
         self.serves = serves;
-        for slot in self.slots_where(|entry| entry.is_served && Some(entry.ask.question.needs) > serves) {
+        let is_over = |entry: &Entry| Some(entry.ask.question.needs) > serves && !entry.outlives_its_path();
+        for slot in self.slots_where(|entry| entry.is_served && is_over(entry)) {
             self.end_service(slot);
             self.lose_source(now, slot, None);
         }
@@ -194,6 +197,13 @@ impl Table {
         let Some(entry) = self.entries.get(&ticket.slot) else { return };
         if entry.subject == ticket.subject && entry.is_served && entry.is_news(None, &answer) {
             self.accept(now, ticket.slot, None, answer, false);
+        }
+    }
+
+    pub fn pass_on(&mut self, ticket: Ticket) {
+        if let Some(entry) = self.entries.get_mut(&ticket.slot).filter(|entry| entry.subject == ticket.subject) {
+            (entry.is_served, entry.is_passed_on, entry.towards) = (false, true, Tier::Ledger);
+            self.changed.insert(ticket.slot);
         }
     }
 
@@ -364,7 +374,7 @@ impl Table {
             && let Some(answer) = cx.host.amend(id, question, answer)
         {
             if !answer.is_held && !entry.is_settled() {
-                cx.router.note_answer(now, id, question.needs, entry.came_at, entry.search.round > 0);
+                cx.router.note_answer(now, id, entry.towards, entry.came_at, entry.search.round > 0);
             }
             self.accept(now, slot, Some(id), answer, is_last);
         } else if is_last {
@@ -619,12 +629,16 @@ impl Table {
         for slot in std::mem::take(&mut self.changed) {
             let Some(entry) = self.entries.get_mut(&slot) else { continue };
             let needs = entry.ask.question.needs;
-            if entry.is_searching() && !entry.is_served && !entry.is_own && self.serves >= Some(needs) {
+            if entry.is_passed_on && router.ways(Tier::Ledger).claiming.is_empty() {
+                (entry.is_passed_on, entry.towards) = (false, needs);
+            }
+            let is_for_server = !entry.is_own && !entry.is_passed_on && self.serves >= Some(needs);
+            if entry.is_searching() && !entry.is_served && is_for_server {
                 entry.is_served = true;
                 let (ticket, ask) = (Ticket { slot, subject: entry.subject }, entry.ask.clone());
                 self.requests.push(Request::Asked { ticket, ask, link: entry.came_from, links: entry.links });
             }
-            let ways = router.ways(needs);
+            let ways = router.ways(entry.towards);
             entry.next_hops = ways.next_hops(entry.came_from);
             if Bug::Hedges.is_planted() && !entry.is_own && clock.expired(Timer::Retry, entry.came_at) {
                 entry.next_hops[0] = ways.claiming.iter().copied().find(|id| !entry.outbound.contains_key(id));

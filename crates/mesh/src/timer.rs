@@ -52,6 +52,8 @@ pub enum Timer {
     AnnounceShorter,
     /// How long a device that has lost a node claims no distance to it. Rises count as a run if they come within this time.
     HoldDown,
+    /// How long a device tells nobody of a rise after the link to its next hop has ended, since that may only be restarting.
+    Repair,
     /// How long a lost distance still counts as claimed. It outlasts two hold-downs.
     Claim,
     /// How long a detour is used after its last answer.
@@ -74,7 +76,7 @@ impl Timer {
             Self::WidenTo64 => 30_000,
             Self::LinkRoundTrip => 150,
             Self::ColdStart => 20_000,
-            Self::CrowdTurn => 2_000,
+            Self::CrowdTurn | Self::Repair => 2_000,
             Self::CrowdMemory => 120_000,
             Self::Held => 45_000,
             Self::Renew => 100_000,

@@ -82,7 +82,8 @@ impl<D: Disk> Device<D> {
         if last.needs < needs && queries.lacks_answer_from(needs.into()) {
             return Some(next);
         }
-        let pause = if last.needs > best || !mesh.stands(Kind::Head) || last.is_answered && held.is_none() {
+        let is_out_of_reach = last.needs > best && !last.is_answered;
+        let pause = if is_out_of_reach || !mesh.stands(Kind::Head) || last.is_answered && held.is_none() {
             Timer::StaleQuery
         } else if !last.is_answered && last.held != held {
             Timer::QueryAgain

@@ -44,8 +44,8 @@ static SETTING: LazyLock<Option<std::ffi::OsString>> = LazyLock::new(|| std::env
 
 pub(crate) struct Transport {
     pub mesh: Mesh,
-    /// The calendar's minute, and the uptime at which the device was first told of it.
-    minute: (u32, Duration),
+    /// The calendar's last reading, and the uptime then.
+    calendar: (Duration, Duration),
     /// The askers whose vouchers have been checked.
     enrolled: BTreeSet<Address>,
     tickets: Tickets,
@@ -55,9 +55,9 @@ pub(crate) struct Transport {
 
 impl Transport {
     pub fn now(&self, clock: &Clock) -> Now {
-        let (minute, since) = self.minute;
-        let within = (clock.now() - since).min(Duration::from_millis(59_000));
-        Now { uptime: clock.now(), calendar: Duration::from_mins(minute.into()) + within }
+        let (reading, read_at) = self.calendar;
+        let end_of_minute = Duration::from_secs(reading.as_secs() / 60 * 60 + 59);
+        Now { uptime: clock.now(), calendar: (reading + (clock.now() - read_at)).min(end_of_minute) }
     }
 }
 
@@ -96,8 +96,8 @@ impl<D> Context<D> {
 
     pub(crate) fn set_transport_minute(&mut self, minute: u32) {
         self.floor.set_minute(minute);
-        if let Some(transport) = self.transport.as_mut().filter(|it| it.minute.0 != minute) {
-            transport.minute = (minute, self.clock.now());
+        if let Some(transport) = self.transport.as_mut().filter(|it| it.calendar.0.as_secs() / 60 != minute.into()) {
+            transport.calendar = (Duration::from_mins(minute.into()), self.clock.now());
         }
     }
 
@@ -169,13 +169,21 @@ impl<D: Disk> Device<D> {
         }
         let (me, mut seed) = (self.cx.identity.address(), [0; 32]);
         self.challenges.fill(&mut seed);
-        let minute = (self.calendar.minute.unwrap_or(0), self.cx.clock.now());
+        let calendar = (Duration::from_mins(self.calendar.minute.unwrap_or(0).into()), self.cx.clock.now());
         let (mesh, enrolled, tickets) = (Mesh::new(Asker(me.0), &seed), BTreeSet::new(), Tickets::default());
-        self.cx.transport = Some(Box::new(Transport { mesh, minute, enrolled, tickets, revision: 0 }));
+        self.cx.transport = Some(Box::new(Transport { mesh, calendar, enrolled, tickets, revision: 0 }));
         self.cx.router.nearest = Some(Box::new(Nearest::new(&me)));
     }
 
-    /// Whether it does.
+    /// As [`Device::set_minute`], to the second. Its asks then outrank those from before a restart in the same minute.
+    pub fn set_calendar(&mut self, seconds: u64) {
+        self.set_minute(u32::try_from(seconds / 60).unwrap_or(u32::MAX));
+        if let Some(transport) = &mut self.cx.transport {
+            transport.calendar = (Duration::from_secs(seconds), self.cx.clock.now());
+        }
+    }
+
+    /// Whether it uses `mesh`.
     pub fn uses_mesh(&self) -> bool {
         self.cx.router.nearest.is_some()
     }
@@ -244,6 +252,7 @@ impl<D: Disk> Device<D> {
         let role = self.mesh_role(ability);
         let reach = self.with_mesh(|mesh, now, host| {
             mesh.set_role(now, role);
+            mesh.set_last_resort(ability.is_last_resort);
             mesh.review(now, host);
             mesh.reach()
         });

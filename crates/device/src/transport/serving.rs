@@ -11,6 +11,7 @@ use kestrel_mesh::{Request, Ticket};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
+use super::Transport;
 use crate::role::MESH;
 use crate::{Action, Device};
 
@@ -36,11 +37,16 @@ impl<D: Disk> Device<D> {
     pub(super) fn take_requests(&mut self) {
         let Some(transport) = &mut self.cx.transport else { return };
         for request in transport.mesh.requests() {
-            let (Some(transport), Some(full)) = (&mut self.cx.transport, self.role.full_mut()) else { return };
-            let tickets = &mut transport.tickets;
+            let Some(full) = self.role.full_mut() else { return };
             match request {
                 Request::Asked { ticket, ask, link, links } => {
                     let Some(query) = wire::query_of(&ask.question) else { continue };
+                    let is_for_ledger = full.passes_to_ledger(&self.cx, &query);
+                    let Some(Transport { mesh, tickets, .. }) = self.cx.transport.as_deref_mut() else { return };
+                    if is_for_ledger {
+                        mesh.pass_on(ticket);
+                        continue;
+                    }
                     let (label, digest) = (tickets.next_label, query.digest(full.lattice.network()));
                     let needs = ask.question.needs.into();
                     tickets.next_label = label.wrapping_add(1);
@@ -53,6 +59,7 @@ impl<D: Disk> Device<D> {
                     full.accept_query(&mut self.cx, arrival, query);
                 }
                 Request::Ended(ticket) => {
+                    let Some(Transport { tickets, .. }) = self.cx.transport.as_deref_mut() else { return };
                     if let Some(label) = tickets.labels.remove(&ticket) {
                         tickets.by_label.remove(&label);
                         self.role.cancel_query(MESH, label);

@@ -59,6 +59,9 @@ impl LightWallet {
             self.queries.note_payee_query(clock, digest, &query);
         }
         self.open_watch(clock, nearest, mesh, now);
+        if let Some((kind, _)) = self.asks.watch.filter(|_| self.confirmations.has_just_traded(clock)) {
+            mesh.hurry(now, kind);
+        }
         self.open_check(clock, nearest, mesh, now);
     }
 

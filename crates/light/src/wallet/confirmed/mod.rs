@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockId, Body, Keyring, Verdict};
 use kestrel_proof::{Builder, Evidence, Judgement, Prover, Terms, Verified};
-use kestrel_sync::Clock;
+use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Repayment;
 
 use self::fetching::ProofQueue;
@@ -86,6 +86,11 @@ impl Confirmations {
     /// The owner has paid, or has been paid.
     pub fn note_trade(&mut self, clock: &Clock) {
         self.proofs.traded_at = clock.now();
+    }
+
+    /// Whether she has done so in the last seconds.
+    pub fn has_just_traded(&self, clock: &Clock) -> bool {
+        !self.proofs.traded_at.is_zero() && clock.now() < self.proofs.traded_at + Timer::Check.period()
     }
 
     pub fn follow_route(&mut self, router: &Ways) {
