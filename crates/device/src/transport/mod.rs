@@ -209,8 +209,10 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_frame(&mut self, peer: Peer, frame: Frame) -> Result<(), Offence> {
+        let before = self.owners_part();
         let heard = self.with_mesh(|mesh, now, host| (mesh.receive(now, host, LinkId(peer.0), frame), mesh.answers()));
         let Some((outcome, heard)) = heard else { return Ok(()) };
+        self.sleep.has_news |= !heard.is_empty() || self.owners_part() != before || self.has_unheeded_ledger_key();
         for heard in heard {
             match heard {
                 Heard::Answer { kind, answer, .. } => self.hear_answer(peer, kind, &answer),
@@ -224,6 +226,12 @@ impl<D: Disk> Device<D> {
             }
         }
         Ok(outcome?)
+    }
+
+    /// What a frame can change for the owner, besides bringing her an answer.
+    fn owners_part(&self) -> Option<impl PartialEq + use<D>> {
+        let mesh = &self.cx.transport.as_ref()?.mesh;
+        Some((mesh.revision(), [Kind::Watch, Kind::Head].map(|kind| mesh.stands(kind)), self.cx.lost_chain_errands()))
     }
 
     /// Takes a good answer to one of this device's own questions.
