@@ -241,7 +241,7 @@ impl Nearest {
     }
 
     /// The kind of node that can stand in for the gateway, if the ledger is in reach and one is nearer than that.
-    pub(crate) fn shortcut(&self) -> Option<Destination> {
+    pub fn shortcut(&self) -> Option<Destination> {
         let route = self.route.as_ref().filter(|route| route.destination == Destination::Ledger)?;
         let most = route.links().saturating_sub(2).min(LONGEST_SHORTCUT.into());
         let is_near = |tier: &Tier| self.distances[*tier as usize].is_some_and(|links| usize::from(links) <= most);

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Hash};
-use kestrel_light::{Destination, Query, Question, Report, Request};
+use kestrel_light::{Destination, Query, Question, Report, Request, Way};
 use kestrel_mesh::{Kind, Tier};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
-use crate::Device;
 use crate::head_query::block_to_name;
+use crate::{Context, Device};
 
 /// The owner's open head query.
 #[derive(Clone, Copy)]
@@ -22,10 +22,19 @@ pub(crate) struct HeadAsk {
     at: Duration,
     /// Her last block then.
     held: Option<BlockId>,
+    /// The best node in reach then, and the least that may answer.
+    best: Tier,
     needs: Tier,
+    /// On the shortcut, a kiosk answers in the ledger's name once it has a stamp. See [`crate::head_shortcut`].
+    way: Way,
     /// How many that needed such a node went before it.
     repeats: u32,
     is_answered: bool,
+}
+
+/// Whether a certified node is nearer than the gateway.
+fn has_kiosk<D>(cx: &Context<D>) -> bool {
+    cx.router.nearest.as_ref().and_then(|nearest| nearest.shortcut()).is_some_and(Destination::is_trusted)
 }
 
 impl<D: Disk> Device<D> {
@@ -37,24 +46,34 @@ impl<D: Disk> Device<D> {
             self.cx.withdraw(Kind::Head);
             return self.cx.withdraw(Kind::LostChain);
         }
+        let stands = self.cx.transport.as_ref().is_some_and(|transport| transport.mesh.stands(Kind::Head));
+        if queries.shortcut.review(&self.cx.clock, has_kiosk(&self.cx), stands) {
+            queries.answered_by = Some(Destination::Certified);
+        }
         if !is_gathering {
             self.cx.withdraw(Kind::LostChain);
         } else if queries.lost_chain_flooded_at.is_none() {
             queries.lost_chain_flooded_at = Some(self.cx.clock.now());
-            self.open_head_query(Kind::LostChain, Tier::Certified);
+            self.open_head_query(Kind::LostChain, Tier::Certified, Way::Route);
         }
         if let Some(ask) = self.next_head_ask()
-            && let Some(digest) = self.open_head_query(Kind::Head, ask.needs)
+            && let Some(digest) = self.open_head_query(Kind::Head, ask.needs, ask.way)
             && let Some(account) = &mut self.account
         {
             account.head_queries.ask = Some(HeadAsk { digest, ..ask });
+            account.head_queries.shortcut.note_asked(&self.cx.clock, ask.way);
         }
     }
 
     pub(super) fn hear_head_answer(&mut self, peer: Peer, report: &Report) {
-        let ask = self.account.as_mut().and_then(|account| account.head_queries.ask.as_mut());
-        if let Some(ask) = ask.filter(|ask| ask.digest == report.signed.confirmation.query) {
+        let by = report.destination(self.role.network(), self.ledger_minute());
+        if let Some(queries) = self.account.as_mut().map(|account| &mut account.head_queries)
+            && let Some(ask) = queries.ask.as_mut().filter(|ask| ask.digest == report.signed.confirmation.query)
+        {
             ask.is_answered = true;
+            if ask.way == Way::Shortcut {
+                queries.shortcut.note_answer(&self.cx.clock, by == Destination::Ledger);
+            }
         }
         self.hear_head_report(peer, report);
         self.take_received(Default::default());
@@ -74,12 +93,28 @@ impl<D: Disk> Device<D> {
             return None;
         }
         let first = best.min(Tier::Certified).max(nearest.least_to_ask());
-        let needs = if queries.lacks_answer_from(Destination::Certified) { first } else { best };
+        let mut way = Way::Route;
+        if best == Tier::Ledger && queries.lacks_answer_from(Destination::Ledger) {
+            let has_asked_ledger = queries.ask.is_some_and(|last| last.best == best);
+            way = queries.shortcut.way(has_kiosk(cx) && cx.start_up.is_in_crowd() && !has_asked_ledger);
+        }
+        let is_for_nearest = way == Way::Shortcut || queries.lacks_answer_from(Destination::Certified);
+        let needs = if is_for_nearest { first } else { best };
         let held = block_to_name(&account.owner, &*self.role.view());
-        let mut next =
-            HeadAsk { digest: Hash::default(), at: cx.clock.now(), held, needs, repeats: 0, is_answered: false };
+        let mut next = HeadAsk {
+            digest: Hash::default(),
+            at: cx.clock.now(),
+            held,
+            best,
+            needs,
+            way,
+            repeats: 0,
+            is_answered: false,
+        };
         let Some(last) = queries.ask else { return Some(next) };
-        if last.needs < needs && queries.lacks_answer_from(needs.into()) {
+        if last.needs < needs && queries.lacks_answer_from(needs.into())
+            || last.way != way && queries.lacks_answer_from(best.into())
+        {
             return Some(next);
         }
         let is_out_of_reach = last.needs > best && !last.is_answered;
@@ -94,13 +129,13 @@ impl<D: Disk> Device<D> {
         if cx.clock.reached(last.at + pause.backoff(Timer::IdleQuery, last.repeats)) { Some(next) } else { None }
     }
 
-    fn open_head_query(&mut self, kind: Kind, needs: Tier) -> Option<Hash> {
+    fn open_head_query(&mut self, kind: Kind, needs: Tier, way: Way) -> Option<Hash> {
         let (account, mut challenge) = (self.account.as_mut()?, [0; 16]);
         self.challenges.fill(&mut challenge);
         let held = block_to_name(&account.owner, &*self.role.view());
         let request = Request::Head { held, is_chain_lost: kind == Kind::LostChain };
         let question = Question { challenge, asker: account.owner.address(), request };
-        let query = Query::sign(self.role.network(), &self.cx.identity.key, question, Evidence::default());
+        let query = Query::sign_for(way, self.role.network(), &self.cx.identity.key, question, Evidence::default());
         let digest = self.cx.ask(self.role.network(), (kind, needs), &query)?;
         account.head_queries.remember(digest);
         Some(digest)
