@@ -60,6 +60,20 @@ No run had one fix without the other, so **the split between them is not measure
 The tag's entry gives 390 KB each way, which seems to share those bytes between the two directions. But `merge.py` counts one direction only, so they scale to 750 KB, or 38 s.
 We did not trace the rest. The figure for the heads comes from a test, and not from a link that loses packets.
 
+## Where the bytes are
+One later run of each version, side by side on a virtual machine with one trace and one seed of losses (5103), read the size of the bundle's file and the bytes that each node heard. The figures are for the busier direction.
+
+| Measured | 3daae852 | 8cb6c1ae, with changes to the uplink only | Added |
+|---|---|---|---|
+| The bundle, in its messages | 5,490 KB | 6,354 KB | 864 KB |
+| Sessions, which have the named heads | 116 KB | 668 KB | 552 KB |
+| Headers, acknowledgements and loss | 428 KB | 556 KB | 128 KB |
+| On the link | 6,034 KB | 7,578 KB | 1,544 KB |
+| Agreed, with equal digests | 316.6 s | 386.9 s | 70 s |
+
+So nothing is unexplained. The estimates had left out the link's own 8%, and the tags with their exact minutes take 864 KB and not 750.
+The link now idles for 3 s at the start and 5 s at the end. Its bytes alone take 379 s, so this merge is at 1.02 times the floor of its format, and 300 s needs 1.7 MB less.
+
 ## Not measured
 - A valley with a gateway. Its merge took 507 s before, and six of those did not fit into the hour.
 - Two links, ends that got their blocks in bundles, and the far phones.

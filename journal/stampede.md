@@ -56,3 +56,11 @@ In `a_ledger_that_has_every_block_but_signs_late…` the ledger signs only once 
 
 Its state is keyed by a fresh secret, and is in memory at both ends. Searching a few hundred accounts at a time would keep progress. But the ledger would meanwhile anchor the higher rivals in the others, and each round would repeat the search for which accounts have forked.
 `a_reconciliation_across_many_forks_goes_on_after_each_crash` is expected to fail.
+
+## A gateway that waits announces its blocks
+A later review found all gateways level 100 s after a restart in a backlog, against an aim of 60, while the ledger's thread was at most 57% busy. It guessed that the limit of twelve reconciliations set the pace. Each found only about 1,500 blocks.
+
+Those are nearly always the blocks that are not final at the gateway. So one that the ledger has kept waiting for 3 s announces them by gossip, at about the rate of its uplink, if they are at most 4,096. Forked accounts are left to the session, which still follows.
+A bundle would take fewer bytes, but every gateway of a valley would send its own copy, where the ledger asks for an announced block once.
+
+The question for a larger machine is whether that brings the recovery under 60 s at 400,000 accounts. With fewer accounts the ledger opens more reconciliations at once, so a smaller run cannot say.

@@ -19,6 +19,8 @@ The returning valley was final after 1,127 s. The aims are a gateway under 60 s 
 | Gossip past the pause | Only for an unforked account in which the ledger lacks at most eight blocks. | `sync/src/gossip/upload.rs` |
 | Runs ahead of pieces | They take the urgent lane during an upload. | `device/src/uplink.rs` |
 
+A sixth change, [pacing](#pacing), came from the full-size run.
+
 ### Agreed losers
 The ledger [had been forbidden](agreed-losers.md) to fetch a bundle that was packed for somebody else, since that may have a loser whose rival it lacks. It may now fetch one while a gateway endorses it.
 It admits a slice only after that gateway has admitted it, and has sent the winner of every fork that is open there. Both messages take one lane, so the winners arrive first.
@@ -52,4 +54,44 @@ The first version of the test had the gateway's owner pay, and the last two chan
 ## The question for a larger machine
 At full size, does the ledger sign a slice's checkpoints faster than the downlink carries their heads, so that new payments still wait over 15 s? What does each change gain there?
 A run takes over a quarter of an hour, and the ledger's speed matters, so it needs cores that run nothing else.
-The same machine is to answer two more questions that depend on the size: what would roll-ups save in today's format, and which part of a plain merge has the 230 KB that [nobody has explained](cost-of-the-right-answers.md)?
+The same machine is to answer two more questions that depend on the size: what would [roll-ups](roll-ups.md) save in today's format, and which part of a plain merge has the 230 KB that [nobody has explained](cost-of-the-right-answers.md#where-the-bytes-are)?
+
+## At full size
+`merge_phones.py --phones 30 --seed 5102`, with a release build of 8cb6c1ae and the first five changes. Each run had eight cores of one virtual machine, and was made once. The ledger has four notaries.
+**The machine's time ran out while the wallets' answers were being checked, so neither they nor the dump were.** At a quarter of the size, on a starved machine, all 2,532 answers were right.
+
+| Measured | Aim | Before | Without forwarding | All five |
+|---|---|---|---|---|
+| The gateway is behind, at most | 60 s | 404 s with no phones, and 766 s in the review | | **14 s** |
+| A sale in the healthy valley is final: p50, p90, p99, last of 457 | 15 s at p99 | | | 3.9, 9.7, **15.6** and 17.6 s |
+| The ledger holds the whole valley | | | 948 s | 774 s |
+| It is final at the gateway | | | Not when stopped, at 958 s | **790 s** |
+| It is final at the far node | 750 s | 1,127 s, when the bundle was a seventh smaller | | **880 s** |
+
+The uplink was full from the 20th second to the 760th. Without forwarding it carried three bundles, and as many bytes in all.
+The far node was 90 s later than the gateway because it had the gateway's own history only after 788 s: its thirty wallets' queries had taken 6.6 MB of the bridge. It then fetched 945 KB of checkpoints in a session.
+
+### The floor
+The uplink delivers 9.24 KB/s of messages. These are calculated from that run's bytes.
+
+| | Seconds |
+|---|---|
+| Until the far node has packed its bundle | 12 |
+| The bundle, 6,330 KB | 685 |
+| Checking the last slice, and sending its 190 KB of heads down | 28 |
+| **The floor, with nothing else on the uplink** | **725** |
+| The fork points and the sales of both valleys, 620 KB | 67 |
+
+So the gateway was at 1.09 times the floor, and the far node at 1.21. The aim of 750 s leaves 25 s for other traffic, and was set when the floor was 670 s.
+
+### Pacing
+The ledger anchored a slice of 630,000 blocks in 12 s, and its heads took 20 s of the downlink. So the gateway fell up to 18 checkpoints behind, and we infer that those were the slowest sales. We had guessed that the two rates would about match.
+While over four such checkpoints are on their way to a gateway, the ledger now signs one a second, which takes two thirds of the link. A directed test on virtual time shows the gateway at most 8 checkpoints behind, and over 16 without it.
+That run did not have this change. A gateway that acknowledges slowly on purpose can so hold a backlog to 20,000 blocks a second, from about 50,000.
+
+## What remains
+- Gateways that do not hold the backlog must download it before they count another checkpoint, as before.
+- A ledger that restarts forgets which blocks came in bundles, and what its last checkpoints anchored. Unless it is still fetching that bundle, the gateway then catches up by a session.
+- While the ledger is between two slices it asks no gateway for a missing source, for up to two minutes after each slice.
+- The simulation's bundles are never sliced, so it covers the forwarding of whole bundles only. It does not check agreed losers. The tests in `merge/uploading.rs` do.
+- `settle.py` was not run again, so what these changes do to sixty gateways with overlapping backlogs is known only from the tests on virtual time.
