@@ -236,6 +236,7 @@ fn a_rival_that_only_the_reader_holds_spoils_no_file() {
     let cheat = mesh.address(CHEAT);
     assert!(agrees(&mesh, KIOSK) && mesh[GATEWAY].standings().get(&cheat).is_some());
     assert_eq!(mesh[KIOSK].standings().get(&cheat), mesh[GATEWAY].standings().get(&cheat));
+    assert_eq!(mesh[KIOSK].named_winners().of(cheat).count(), 1);
 }
 
 /// Nobody could be asked to repair an aggregate signature.

@@ -11,7 +11,7 @@ use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::message::standing::MOST_A_MESSAGE;
-use crate::{Device, StandingMessage, WriteOffMessage};
+use crate::{Device, StandingMessage, WinnerMessage, WriteOffMessage};
 
 /// No link has this number.
 const NOBODY: Peer = Peer(Peer::FIRST_CIRCUIT.0 - 1);
@@ -21,6 +21,7 @@ pub(super) enum Statement {
     Root(StateRoot),
     Standings(StandingMessage),
     WriteOff(WriteOff, Signature),
+    Winners(WinnerMessage),
 }
 
 impl<D: Disk> Device<D> {
@@ -28,10 +29,11 @@ impl<D: Disk> Device<D> {
         // The newest root's checkpoint may not count yet.
         let roots = self.full().into_iter().flat_map(|full| [full.proving_root(), self.state_root()]).flatten();
         let mut statements = Vec::from_iter(roots.map(Statement::Root));
-        let key = self.network().ledger().address().prefix();
+        for batch in self.named_winners().batches().values() {
+            statements.push(Statement::Winners(WinnerMessage::of(self.network(), batch.clone())));
+        }
         for standings in Vec::from_iter(self.standings().iter().cloned()).chunks(MOST_A_MESSAGE) {
-            let message = StandingMessage { key, standings: standings.to_vec(), ..StandingMessage::default() };
-            statements.push(Statement::Standings(message));
+            statements.push(Statement::Standings(StandingMessage::of(self.network(), standings.to_vec())));
         }
         statements.extend(self.signed_write_off().map(|(list, signature)| Statement::WriteOff(list, signature)));
         statements
@@ -44,6 +46,7 @@ impl<D: Disk> Device<D> {
             Statement::Root(root) if root.number > self.lattice().last_checkpoint().0 => {}
             Statement::Root(root) => self.full_mut().into_iter().for_each(|full| full.take_root(NOBODY, root)),
             Statement::Standings(message) => _ = self.standings.hear(&mut self.role, NOBODY, message),
+            Statement::Winners(message) => _ = self.standings.hear_winners(&self.role, NOBODY, message),
             Statement::WriteOff(list, signature) => {
                 let message = WriteOffMessage::Supply(list, signature);
                 self.write_offs.receive(&mut self.cx, &mut self.role, NOBODY, message);
