@@ -16,6 +16,7 @@ sales                The same, from each order, for the stall's first advice oth
 spent_accepted       Their sales that were accepted and lost, though ordered after the far node knew of the fork.
 shares               Where the time went, until the two nodes agreed and afterwards (merge_meter.py).
 
+A run at full size needs 12 GB of --scratch, most of it for the notaries, 10 GB of --disk, and a core for 100 phones.
 Every answer of a wallet is checked against the dumps, and those against the rule. At full size that last step takes
 minutes and 10 GB, so --dump leaves it for `rule.py`. The last line is JSON. Exits 1 on a wrong answer, and 2 on a miss.
 """
@@ -65,6 +66,11 @@ def since(began: float, at: float | None) -> float | None:
     return None if at is None else max(0.0, at - began)
 
 
+async def shown_balance(node: Node, owner: Node) -> float:
+    """Not a number while it has none to show."""
+    return (await node.call(f"accounts/{owner.address}"))[1].get("shown", math.nan)
+
+
 def is_final(answer: Answer) -> bool:
     return answer.is_final
 
@@ -74,6 +80,7 @@ class Run:
         self.mesh, self.args, self.rng = mesh, mesh.args, random.Random(mesh.args.seed)
         self.pages, self.began = Pages(), math.inf
         self.tasks: list[asyncio.Task] = []
+        self.joined: set[Node] = set()
         self.sales: list[Sale] = []
         self.refusals: Counter[str] = Counter()
         self.reached: dict[str, float] = {}
@@ -108,15 +115,20 @@ class Run:
         while not (await phone.call("status"))[1].get("may_sign"):
             await phone.call("wallet/overrule", {"confirm": True})
             await asyncio.sleep(2)
+        # An owner who has overruled may sign before her chain is back, and would then fork.
+        node = self.mesh.gateway if phone in self.mesh.healthy else self.mesh.far
+        while await shown_balance(phone, phone) != await shown_balance(node, phone):
+            await asyncio.sleep(3)
         self.spawn(self.pages.follow(phone))
         for send in self.lost.get(phone, ()):
             while (await phone.call(f"history/{send}"))[0] != 200:
                 await asyncio.sleep(2)
         while (await phone.call("history?limit=1"))[1].get("incomplete", True):
             await asyncio.sleep(2)
+        self.joined.add(phone)
 
     async def join_all(self) -> int:
-        """On wide links, nearest first. Returns how many were not ready in time."""
+        """On wide links, nearest first. Returns how many were not ready in time. Those relay, and do not trade."""
         mesh, hops = self.mesh, self.mesh.hops()
         wallets = mesh.healthy + sorted(mesh.phones, key=lambda phone: hops[phone])
         if mesh.visitor:
@@ -128,6 +140,10 @@ class Run:
             return 0
         joins = [self.spawn(self.join(phone, place / JOIN_RATE)) for place, phone in enumerate(wallets)]
         late = (await asyncio.wait(joins, timeout=len(wallets) / JOIN_RATE + self.args.join_limit))[1]
+        for join in late:
+            join.cancel()
+        mesh.absent = set(wallets) - self.joined
+        self.lost = {phone: sends for phone, sends in self.lost.items() if phone in self.joined}
         for phones in (mesh.healthy, mesh.line, *mesh.villages):
             for stall in mesh.stalls_of(phones):
                 # The limit alone would make every provisional sale risky.
@@ -202,7 +218,7 @@ class Run:
                 self.trade("merging", [mesh.line, *mesh.villages], max(LEAST_RATE, PEAK_A_PHONE * self.args.phones))
             ),
             self.spawn(self.trade("healthy", [mesh.healthy], LEAST_RATE)),
-            *(self.spawn(self.cheat(phone)) for phone in mesh.cheats),
+            *(self.spawn(self.cheat(phone)) for phone in mesh.cheats if phone in self.joined),
         ]
         goals = {
             "warned_s": self.await_all(mesh.far, forks, is_warned_of),
@@ -337,7 +353,7 @@ class Run:
 
 
 def is_warned_of(payment: Json) -> bool:
-    return bool(payment.get("disputed") or payment["verdict"] == "lost")
+    return bool(payment.get("disputed") or payment["verdict"] != "applied")
 
 
 def options() -> argparse.ArgumentParser:
@@ -349,6 +365,8 @@ def options() -> argparse.ArgumentParser:
     cli.add_argument("--keep", type=Path, help="forge into this folder, or use what an earlier run has forged there")
     cli.add_argument("--forge-with", help="for a program with no `forge --fill-ledger`: one with the same formats")
     cli.add_argument("--scratch", help="where the data folders go; use a tmpfs, or all phones wait for one disk")
+    cli.add_argument("--disk", help="where those of the three full nodes go instead, to count their time on a disk")
+    cli.add_argument("--prepare", action="store_true", help="only fill the folder of --keep")
     cli.add_argument("--limit", type=float, default=1800, help="give up so many seconds after the bridge came up")
     cli.add_argument("--join-limit", type=float, default=180, help="the longest wait for the wallets to be restored")
     cli.add_argument("--agree-only", action="store_true", help="end once the two nodes agree")
@@ -363,12 +381,17 @@ def main() -> int:
     args.phones = round(PHONES * args.scale) if args.phones is None else int(args.phones)
     args.warm, args.phases, args.trunks = True, [], TRUNKS
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with tempfile.TemporaryDirectory(prefix="merge-", dir=args.scratch) as scratch:
+    with (
+        tempfile.TemporaryDirectory(prefix="merge-", dir=args.scratch) as scratch,
+        tempfile.TemporaryDirectory(prefix="merge-", dir=args.disk or args.scratch) as disk,
+    ):
         forged = args.keep or Path(scratch) / "forged"
         merge_valleys.prepare(args, forged)
+        if args.prepare:
+            return 0
         mesh = Valleys(args, forged, Path(scratch))
         try:
-            mesh.copy_folders()
+            mesh.copy_folders(Path(disk))
             mesh.start_shapers()
             figures = asyncio.run(Run(mesh).all())
         finally:

@@ -140,16 +140,17 @@ def prepare(args: argparse.Namespace, forged: Path) -> None:
 
 class Node(catchment_mesh.Node):
     def start(self) -> None:
-        """Only the wallets yield to other processes, since a full node would have a machine of its own."""
+        """The wallets keep off a fifth of the cores, so that their crowd cannot hold up the full nodes or the links."""
         folder, place = self.mesh.folder, f"{self.ip}:{self.port}"
         command = [self.mesh.args.kestrel, "ledger" if self.kind == "ledger" else "node", *self.flags]
         command += ["--network", folder / "network.json", "--key", folder / "keys" / f"{self.key}.key"]
         command += ["--data", self.data, "--listen", place, "--api", place, *["--light"] * (self.kind == "light")]
         command += notaries.provide(command)
+        if self.kind == "light":
+            cores = sorted(os.sched_getaffinity(0))
+            command = ["taskset", "-c", ",".join(map(str, cores[len(cores) // 5 :])), "nice", "-n", "5", *command]
         with open(self.log, "a") as log:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        if self.kind == "light":
-            os.setpriority(os.PRIO_PROCESS, self.process.pid, os.getpriority(os.PRIO_PROCESS, 0) + 5)
         self.started_at = now()
 
 
@@ -173,6 +174,7 @@ class Valleys(Mesh):
         self.phones = [Node(self, key, "light") for key in cast["b"][: args.phones]]
         self.healthy: list[catchment_mesh.Node] = [Node(self, key, "light") for key in cast["a"][: args.phones]]
         self.cheats = [phone for phone in self.phones if phone.key in cast["cheats"]]
+        self.absent: set[catchment_mesh.Node] = set()
         self.forked = {self.addresses[key] for key in cast["cheats"]}
 
         self.line, crowd = self.phones[:LINE], self.phones[LINE:]
@@ -195,12 +197,14 @@ class Valleys(Mesh):
         return {phone: hops - 1 for phone, hops in super().hops().items()}
 
     def honest_of(self, phones: list[catchment_mesh.Node]) -> list[catchment_mesh.Node]:
-        return [phone for phone in phones if phone not in self.cheats]
+        return [phone for phone in phones if phone not in self.cheats and phone not in self.absent]
 
     def stalls_of(self, phones: list[catchment_mesh.Node]) -> list[catchment_mesh.Node]:
         return self.honest_of(phones)[:STALLS]
 
-    def copy_folders(self) -> None:
+    def copy_folders(self, disk: Path) -> None:
+        for node in self.full:
+            node.data = disk / node.data.name
         shutil.copytree(self.forged / "keys", self.folder / "keys")
         shutil.copy(self.forged / "network.json", self.folder)
         shutil.copytree(self.forged / "ledger", self.ledger.data)
