@@ -4,6 +4,53 @@
 Every published time to agree was for two bare full nodes. A review added 300 light wallets and a ledger, and 521 s became 774 s.
 So the benchmark of the main job now has them: `bench/merges.py KESTREL`. `bench/merge_phones.py` says what each figure means.
 
-## The question for a larger machine
-How long does the merge take at full size with no phones, with 300 and with 3,000, and where does the time go?
-It needs 32 cores that run nothing else. On a shared machine 3,000 wallets would measure the scheduler.
+The question for a larger machine was how long the merge takes at full size, with no phones and with 3,000, and where the time goes.
+On a shared machine 3,000 wallets would measure the scheduler.
+
+## Before any change
+8cb6c1ae, `halves` at full size, seed 604117, one run of each on a virtual machine of 32 cores: 3 for the run with no phones, and 29 for the other.
+The full nodes were on a disk, and the wallets and the notaries in memory. The runs were ended at 660 s and 550 s, and "not by" is a miss.
+Limits are *calculated*, and all else is measured. Times are seconds from the bridge coming up.
+
+| Phase | Limit | How that is counted | No phones | 3,000 phones: 50%, 90%, last |
+|---|---|---|---|---|
+| The far node has proved every flip | 25 | Reconciliation takes 8 s, the fork points go to the ledger, and 37 KB of signed winners come back. | 550 | Not by 550 |
+| A cheated phone flags the cheat | 15 | Reconciliation, and 0.17 s for each of 40 links | | 74, 105, one of 90 not by 550 |
+| It shows the rejection | 32 | 25 s, and the same links | | 64 of 90 not by 550 |
+| The gateway holds the valley's blocks | 350 | A bundle of 6,445 KB, at the 18.4 KB/s that the link leaves for pieces | 392 | Half of them by 550 |
+| **The two nodes agree** | **488** | A bundle of 8,971 KB at that rate. Without its checkpoints it would be about 400 s, and payees and amounts alone 224 s. | **573** | **Not by 550, with 3,766 KB of the bundle across: about 1,300 s at that rate** |
+| The valley is final | 700 | 6,445 KB up the uplink at 9.2 KB/s | Half by 660 | 2,636 phones not by 550 |
+| The healthy gateway is behind, at most | 5 | The feed's pace | 404, and growing | 214, and growing |
+
+| Single requests, with 3,000 phones | Count | Typical | Slowest 1% |
+|---|---|---|---|
+| A sale in the healthy valley is final | 257 | 24 | 148 |
+| A stall in the merging valley has an answer | 876 | 819 had none by the end | |
+
+| Percent of the time up to agreement, or to the end | Computing | On disk | Sending | Only receiving | Links idle |
+|---|---|---|---|---|---|
+| No phones: gateway | 17 | 0 | 81 | 0 | 2 |
+| far node | 15 | 0 | 62 | 22 | 1 |
+| ledger | 34 | 0 | 4 | 60 | 2 |
+| 3,000 phones: gateway | 16 | 0 | 83 | 0 | 0 |
+| far node | 22 | 0 | 77 | 1 | 0 |
+| ledger | 10 | 0 | 50 | 29 | 11 |
+| an average wallet | 0.6 | not measured | 7.7 | | waits for the far node, or the bridge |
+
+A full node's threads were looked at ten times a second. It counts as computing if any could run, as on disk if any waited for one,
+and otherwise by whether a link of its own was half full in that second. So computing hides sending: towards the far node the bridge was 93% full with no phones, and 99% with them.
+
+**Why the last were last.**
+- With no phones, the far node is last because it has more to receive. Its bundle is one slice, so the 41 s of reading it and counting 259,033 checkpoints follow the last byte.
+  The other 44 s above the limit are the 20 s before the first piece, and 510 KB of reconciliation and standings.
+- With phones, everybody waits for the bridge. Queries and reports took about 60% of it each way, and a fifth of the uplink.
+  The lanes share a link 2 to 1 between news and bulk, and queries count as news.
+- The phones that were last to flag the cheat were the farthest: the medians were 66, 76 and 105 s for each ten links. Every phone fetches 985 proofs of conflicts.
+- The wallets' 24 cores were short for most of the run, with 2,000 to 4,400 threads ready to run. So the phones' own times are too long by an unknown amount. The full nodes and the links had 5 cores to themselves.
+
+**What went wrong in measuring.**
+- The first try also had a run with 300 phones, and filled a tmpfs of 32 GB after two minutes. Each run's four notaries copy 2 GB of checkpoints, which I had not counted.
+- 705 wallets were not restored when the bridge came up, since I allowed only 45 s. The script went on overruling them and had them pay.
+  Four of 39,091 answers then failed the check, all about three honest accounts that seem to have forked in that way. I did not keep the dumps, so that is not proved.
+  The script now waits until each wallet shows its true balance, and one that is late only relays.
+- The time until every flip is disputed read 550 s. The script did not take `unfunded` for a warning, which may be the reason.
