@@ -6,6 +6,7 @@ mod answers;
 mod backpressure;
 pub mod behind;
 mod beyond_limits;
+mod bridge;
 mod busy_payer;
 mod catching_up;
 mod circuits;

@@ -19,8 +19,11 @@ const CROWD: usize = 16;
 const LARGE_CROWD: usize = 128;
 
 impl Relay {
-    /// Whether a crowd of queries wait their turn here.
+    /// Whether a crowd of queries wait their turn here, or any wait for a bridge.
     pub fn is_congested(&mut self, clock: &Clock, routers: Routers) -> bool {
+        if self.is_ration_short(clock) {
+            return true;
+        }
         if self.open.len() < CROWD {
             return false;
         }

@@ -84,15 +84,20 @@ impl Link {
         self.has_queue() && clock.reached(self.look_at)
     }
 
-    /// Admits the first queued query for which the window has room, or else the first that `is_urgent`.
-    pub fn admit(&mut self, clock: &Clock, is_urgent: impl Fn(&Held) -> bool) -> Option<(u32, Held)> {
+    /// Admits the first queued query that `is_wanted`, if the window has room for it or it `is_urgent`.
+    pub fn admit(
+        &mut self,
+        clock: &Clock,
+        is_wanted: impl Fn(&Held) -> bool,
+        is_urgent: impl Fn(&Held) -> bool,
+    ) -> Option<(u32, Held)> {
         let (mut under_way, mut for_proofs) = (0, 0);
         for query in self.unanswered.values().filter(|it| clock.now() < it.since + Timer::LostQuery.period()) {
             under_way += 1;
             for_proofs += usize::from(query.wants_proofs);
         }
         let has_room = |held: &Held| under_way < WINDOW && (for_proofs < WINDOW_FOR_PROOFS || !held.wants_proofs());
-        let index = self.queue.iter().position(|(_, held)| has_room(held) || is_urgent(held))?;
+        let index = self.queue.iter().position(|(_, held)| is_wanted(held) && (has_room(held) || is_urgent(held)))?;
         let (label, held) = self.queue.remove(index)?;
         self.admitted.insert((clock.now(), label));
         let (since, bytes, wants_proofs) = (clock.now(), held.bytes, held.wants_proofs());

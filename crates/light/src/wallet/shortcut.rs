@@ -3,12 +3,14 @@
 //! That node takes the wallet's blocks, passes them up the tree of circuits, and proves their finality when the feed brings it.
 //! It speaks in its own name, so no check passes and no start ends on its word. Whatever it leaves undone goes to the gateway,
 //! and so does the periodic query if the node is not certified. So a liar on the shortcut costs only time.
-//! See `journal/nearest-node.md`.
+//!
+//! A node on the wallet's route may say that it has a backlog. The way to the gateway is then rationed at that very node, so
+//! the wallet leaves its blocks there for longer. See `journal/merge-with-phones.md` and `journal/nearest-node.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{Address, BlockId};
 use kestrel_mesh::Tier;
 use kestrel_sync::{Clock, Timer};
 
@@ -34,16 +36,25 @@ pub(super) struct Shortcut {
     fresh_at: Option<Duration>,
     /// When a certified node last answered a watch by either way, unless an uncertified one has since said that it has more to tell.
     certified_at: Option<Duration>,
+    /// The certified node that has said in its last answer there that it has a backlog, and since when it has.
+    backlog: Option<(Address, Duration)>,
     /// The payments whose checks have yet to leave.
     pub new_checks: BTreeSet<BlockId>,
 }
 
 impl Shortcut {
-    pub fn follow(&mut self, router: &Router, shortcuts: &Router) {
+    pub fn follow(&mut self, clock: &Clock, router: &Router, shortcuts: &Router) {
         let route = router.route().filter(|route| route.destination == Destination::Ledger);
         self.healed_at = router.healed_at();
         if route.is_none() {
-            (self.served_since, self.fresh_at) = (None, None);
+            (self.served_since, self.fresh_at, self.backlog) = (None, None, None);
+        }
+        if let Some((route, (node, _))) = route.zip(self.backlog)
+            && !route.passes(&node)
+        {
+            // The gateway can be reached without crossing that node's bridge.
+            self.backlog = None;
+            self.avoided_until = clock.now() + Timer::LostQuery.period();
         }
         let shortcut = route.and(shortcuts.next_hop()).and(shortcuts.route());
         self.is_open = shortcut.is_some();
@@ -54,7 +65,7 @@ impl Shortcut {
     pub fn follow_nearest(&mut self, nearest: &Nearest) {
         self.healed_at = nearest.healed_at();
         if self.healed_at.is_none() {
-            self.served_since = None;
+            (self.served_since, self.backlog) = (None, None);
         }
         self.is_unproved = !nearest.heartbeats().are_coming;
         self.is_open = nearest.shortcut().is_some();
@@ -117,8 +128,20 @@ impl Shortcut {
         }
         if way == Way::Shortcut {
             self.served_since.get_or_insert(clock.now());
-            self.fresh_at = if is_certified { Some(clock.now()) } else { None };
+            let has_backlog = is_certified && answer.report.has_backlog;
+            self.fresh_at = if is_certified && !has_backlog { Some(clock.now()) } else { None };
+            if has_backlog {
+                let since = self.backlog.map_or(clock.now(), |(_, since)| since);
+                self.backlog = Some((answer.report.signed.key.address(), since));
+            } else if self.backlog.take().is_some() {
+                self.served_since = Some(clock.now());
+            }
         }
+    }
+
+    /// Whether the node there has a backlog, and has not yet had all its time for that.
+    fn awaits_backlog(&self, clock: &Clock) -> bool {
+        self.backlog.is_some_and(|(_, since)| !clock.expired(Timer::ClaimedCheckpoints, since))
     }
 
     /// The gateway, or a fresh certified node, has renewed the watch.
@@ -155,6 +178,9 @@ impl LightWallet {
         let Some(watch) = self.watches.get(id) else { return false };
         if watch.confirmed_at.is_none() && self.is_witnessed_for_absent_owner(id) {
             return true;
+        }
+        if self.queries.shortcut.awaits_backlog(clock) {
+            return false;
         }
         let Some((reported_at, served_since)) = watch.reported_at.zip(self.queries.shortcut.served_since) else {
             return false;
