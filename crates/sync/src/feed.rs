@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backlog::{BacklogStep, BacklogSteps};
 use self::pace::Pace;
+pub(crate) use self::pace::SeenPace;
 use self::steps::{SharedSteps, Step};
 use crate::bundle::{self, Draft};
 use crate::gossip::Gossip;
@@ -42,8 +43,8 @@ const IN_FLIGHT: u64 = 4;
 const UPLINK_LEAD: u64 = 2 * STEP;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
 const LARGEST: usize = 32 << 10;
-/// So many checkpoints at once show that the ledger is pacing its pushes.
-pub(crate) const PACED: u64 = 3;
+/// While pushes come down a circuit, their source hears of one checkpoint in so many. Every relay pays for that news.
+const TOLD_EVERY: u64 = 6;
 /// After a push has failed, so many come with all their blocks.
 const FULL_PUSHES: u32 = 10;
 
@@ -92,6 +93,9 @@ struct Source {
     peer: Peer,
     /// How many more pushes should be full.
     full_pushes: u32,
+    pace: SeenPace,
+    /// The count of which it has last been told.
+    told: u64,
 }
 
 #[derive(Default)]
@@ -193,7 +197,8 @@ impl Feed {
         let (form, now_counted) = (source.form(), lattice.last_checkpoint().0);
         source.full_pushes = if is_admitted { source.full_pushes.saturating_sub(1) } else { FULL_PUSHES };
         if now_counted > counted {
-            let silence = if now_counted - counted >= PACED { Timer::PacedSilence } else { Timer::FeedSilence };
+            source.pace.note_push(counted, now_counted);
+            let silence = if source.pace.is_paced() { Timer::PacedSilence } else { Timer::FeedSilence };
             (link.failed_at, self.fed_at) = (None, Some((clock.now(), silence)));
         }
         if source.form() != form {
@@ -201,9 +206,27 @@ impl Feed {
         }
     }
 
-    /// A peer has brought so many new blocks.
-    pub fn note_brought(&mut self, peer: Peer, blocks: u32) {
-        self.links.entry(peer).and_modify(|link| link.pace.note_brought(blocks));
+    /// A peer has brought the lattice's blocks from this number on.
+    pub fn note_brought(&mut self, lattice: &Lattice<impl BlockStore>, peer: Peer, first: u32) {
+        if self.role == Role::Ledger {
+            self.links.entry(peer).and_modify(|link| link.pace.note_brought(lattice, first..lattice.len()));
+        }
+    }
+
+    /// Whether checkpoints are arriving, with pauses of up to [`Timer::LastPush`].
+    pub fn is_flowing_paced(&self, clock: &Clock) -> bool {
+        self.is_flowing(clock) && self.source.as_ref().is_some_and(|source| source.pace.is_paced())
+    }
+
+    /// A circuit along which pushes come, unless it is time to tell that of this count.
+    fn source_to_spare(&mut self, clock: &Clock, counted: u64) -> Option<Peer> {
+        let peer = self.upstream(clock).filter(|peer| peer.is_circuit())?;
+        let source = self.source.as_mut()?;
+        if counted < source.told + TOLD_EVERY {
+            return Some(peer);
+        }
+        source.told = counted;
+        None
     }
 
     /// Of the blocks that large bundles have brought here, a peer holds these. A push that was too large may fit without them.
@@ -244,9 +267,10 @@ impl Feed {
             (self.gossiped, self.mark) = (self.mark.0, (lattice.len(), clock.now()));
         }
         self.backlog_steps.follow(lattice);
+        let spared = self.source_to_spare(clock, lattice.last_checkpoint().0);
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             self.push(clock, lattice, gossip, peer);
-            gossip.withhold_tip(peer, self.is_waiting(peer));
+            gossip.withhold_tip(peer, self.is_waiting(peer) || spared == Some(peer));
         }
         self.choose_source(clock, lattice.last_checkpoint().0, |peer| gossip.tip(peer).unwrap_or(0));
         std::mem::take(&mut self.out)
@@ -327,7 +351,7 @@ impl Feed {
                 return clock.wake_after(Timer::NextSlice);
             }
         }
-        if is_ledger && !pace.is_due(clock, ours, steps::blocks_after(lattice, after)) {
+        if is_ledger && !pace.is_due(clock, lattice, steps::blocks_after(lattice, after)) {
             *is_waiting = true;
             return;
         }
@@ -373,7 +397,8 @@ impl Feed {
         if has_failed || current.is_none_or(is_nearer) {
             self.out.extend(current.filter(|peer| *peer != best).map(|peer| (peer, Message::Subscribe(None))));
             self.source.take_if(|source| source.peer != best);
-            let source = self.source.get_or_insert(Source { peer: best, full_pushes: 1 });
+            let source =
+                self.source.get_or_insert(Source { peer: best, full_pushes: 1, pace: SeenPace::default(), told: 0 });
             self.out.push((best, Message::Subscribe(Some((counted, source.form())))));
             self.links.entry(best).and_modify(|link| link.was_source = true);
             self.behind = Some((counted, clock.now()));

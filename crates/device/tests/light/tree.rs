@@ -97,6 +97,17 @@ fn no_gossip_and_no_session_comes_down_a_circuit_while_the_feed_does() {
 }
 
 #[test]
+fn few_tips_and_statuses_go_up_a_circuit_while_pushes_come_down() {
+    let mut mesh = road(&[0], 0);
+    trade_at(&mut mesh, GATEWAY, 5);
+    mesh[KIOSKS[0]].take_sent_on_circuits();
+    trade_at(&mut mesh, GATEWAY, 120);
+    let sent = mesh[KIOSKS[0]].take_sent_on_circuits();
+    let is_news = |it: &&Message| matches!(it, Message::Gossip(gossip::Message::Tip { .. }) | Message::Session(_));
+    assert!((10..=40).contains(&sent.iter().filter(is_news).count()), "{sent:?}");
+}
+
+#[test]
 fn a_block_that_the_ledger_does_not_anchor_still_comes_down() {
     let mut mesh = road(&[0, 1, 2, 3], 0);
     trade_at(&mut mesh, GATEWAY, 5);

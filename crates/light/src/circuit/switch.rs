@@ -17,6 +17,9 @@ use crate::{Message, Ways};
 const WINDOWS: [usize; 2] = [16 << 10, 32 << 10];
 /// Each cell counts as this many bytes more than it has, so that a window bounds the number of cells too.
 const CELL_COST: usize = 64;
+/// A part of up to so many bytes, such as a push at the peak, goes in cells of the second size. A relay then passes its first
+/// datagram on while the next is arriving.
+const SMALL_PART: (usize, usize) = (4 << 10, 500);
 /// The neighbours may have opened so many circuits in all, and any one of them half as many.
 const MOST_CIRCUITS: usize = 64;
 /// A neighbour may open so many at once, and then one in a second.
@@ -161,7 +164,10 @@ impl Switch {
     pub fn send(&mut self, leg: &Leg, stream: Stream, parts: &[&[u8]]) -> usize {
         let Some(state) = self.legs.get_mut(leg) else { return 0 };
         let flow = &mut state.streams[stream as usize];
-        let mut cells = parts.iter().flat_map(|part| part.chunks(CELL_BYTES)).peekable();
+        let cell_bytes = |part: &[u8]| {
+            if stream == Stream::Control && part.len() <= SMALL_PART.0 { SMALL_PART.1 } else { CELL_BYTES }
+        };
+        let mut cells = parts.iter().flat_map(|part| part.chunks(cell_bytes(part))).peekable();
         while let Some(bytes) = cells.next() {
             flow.push(Data { stream, is_last: cells.peek().is_none(), bytes: bytes.to_vec() });
         }

@@ -18,7 +18,7 @@ use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
 
 use super::upload::{Uploads, expected_want};
 use super::{BACKLOG, Message, Name, WINDOW, Want, serve};
-use crate::feed::PACED;
+use crate::feed::SeenPace;
 use crate::{Clock, Peer, Role, Timer};
 
 /// A block that has made no more hops than this is near, and is never deferred.
@@ -64,8 +64,8 @@ struct Link {
     /// When it was last told of any, and how many checkpoints counted at the last poll.
     told_at: Option<Duration>,
     counted: u64,
-    /// Whether the last checkpoints came several at a time.
-    is_paced: bool,
+    /// How its checkpoints have lately come, if it is the ledger.
+    pace: SeenPace,
     /// If it is the ledger.
     uploads: Option<Uploads>,
 }
@@ -85,7 +85,7 @@ impl Announcer {
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address, role: Role) {
-        let (queue, held_back, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced) = Default::default();
+        let (queue, held_back, left_to_feed, is_urgent, is_on_hold, told_at, counted, pace) = Default::default();
         let uploads = if role == Role::Ledger { Some(Uploads::default()) } else { None };
         let link = Link {
             address,
@@ -97,7 +97,7 @@ impl Announcer {
             is_on_hold,
             told_at,
             counted,
-            is_paced,
+            pace,
             uploads,
         };
         self.links.insert(peer, link);
@@ -148,7 +148,7 @@ impl Announcer {
     }
 
     pub fn is_paced(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.is_paced)
+        self.links.get(&peer).is_some_and(|link| link.pace.is_paced())
     }
 
     pub fn is_deferred(&self, at: Ref) -> bool {
@@ -176,21 +176,26 @@ impl Announcer {
         for (&peer, link) in &mut self.links {
             let has_new_tip = link.counted != counted;
             if has_new_tip {
-                link.is_paced =
-                    link.role == Role::Ledger && counted.saturating_sub(link.counted) >= PACED && link.counted > 0;
+                if link.role == Role::Ledger && link.counted > 0 {
+                    link.pace.note_push(link.counted, counted);
+                }
                 link.counted = counted;
             }
-            link.is_paced &= upstream.is_some();
+            if upstream.is_none() {
+                link.pace = SeenPace::default();
+            }
             // What is not urgent shares a datagram with the `Tip` of the next checkpoint.
             let is_parent = upstream == Some(peer) && peer.is_circuit();
-            let timer = match (link.is_urgent, link.is_paced, is_wide) {
+            let timer = match (link.is_urgent, link.pace.is_paced(), is_wide) {
                 // This wait comes again at each level of the tree.
                 (true, ..) if is_parent => Timer::FollowUp,
+                // Stalls wait for these.
+                (true, ..) if link.role == Role::Ledger => Timer::FollowUp,
                 (false, true, _) => Timer::LazyUpload,
                 (false, false, true) => Timer::LazyAnnounce,
                 _ => Timer::Announce,
             };
-            let has_company = has_new_tip && (is_wide || link.is_paced);
+            let has_company = has_new_tip && (is_wide || link.pace.is_paced());
             if link.is_on_hold {
                 let again = link.uploads.as_mut().map_or(Vec::new(), |it| it.reannouncer.take_due(clock, lattice));
                 again.into_iter().for_each(|at| link.add(at, 0, true));
@@ -228,7 +233,7 @@ impl Announcer {
             let is_urgent = is_fork || is_upward || payee == Some(link.address);
             if is_urgent {
                 // Nobody waits for a receive to be final.
-                let can_wait = link.is_paced && !is_fork && matches!(record.body, LocalBody::Receive { .. });
+                let can_wait = link.pace.is_paced() && !is_fork && matches!(record.body, LocalBody::Receive { .. });
                 link.add(news.at, news.hops, !can_wait);
             } else if is_deferred {
                 continue;

@@ -196,9 +196,9 @@ impl Trigger {
             _ if (last.pause_gossip, last.busy) != (status.pause_gossip, busy) => true,
             _ if last == status => self.is_uplink() && cx.clock.expired(Timer::UplinkHeartbeat, at),
             // Every relay pays for a status, and a digest that keeps changing says nothing.
-            _ if self.link == LinkKind::Circuit && last.caught_up == status.caught_up => {
-                cx.clock.expired(Timer::FedStatus, self.changed_at)
-            }
+            _ if self.link == LinkKind::Circuit && last.caught_up == status.caught_up => cx
+                .clock
+                .expired(if cx.health.is_paced { Timer::PacedStatus } else { Timer::FedStatus }, self.changed_at),
             true if counted != counted_then => cx.clock.reached(at + Timer::Status.period() / 2),
             true => cx.clock.expired(Timer::FedStatus, at),
             false => cx.clock.expired(Timer::Status, at),
@@ -216,6 +216,7 @@ impl Trigger {
         match self.link {
             LinkKind::ToGateway => false,
             LinkKind::ToLedger => self.finality.is_overdue || is_still(Timer::StillUplink),
+            LinkKind::Circuit if cx.health.is_paced => self.finality.is_overdue,
             LinkKind::Circuit if cx.health.is_fed => self.finality.is_overdue || is_still(Timer::StillUplink),
             LinkKind::Mesh | LinkKind::Circuit => {
                 is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since)
