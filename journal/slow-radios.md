@@ -35,4 +35,16 @@ The floor at 300 B/s is 20 s: three flights of 4.1 s, the messages' 7 s, and the
 - The first version took QUIC's first round trip for the link's. That includes every lost flight, so one quick link in ten at 30% loss was taken for a slow one, and carried almost nothing. It is now timed from the last repeat.
 - With a limit of 10 s for the whole handshake, one loss at 300 B/s made every later try fail too, since each queued behind the last.
 
+## A valley of lossy radios
+**This is not cured.** `bench/history.py` ran fifteen phones on links of 2 KB/s with 20% loss, with 0.4 payments a second and faults (seed 869953168). A full phone 13 links from the ledger was still behind 300 s after the last fault.
+It failed so at 8cb6c1ae, and again with [fewer wake-ups](wake-ups.md). In that second run the phone also forked, after losing its disk twice while no answer could reach it, which is the known B2. Neither run had the new handshake.
+
+We had guessed that starting links was the cause here too. The phone's log says otherwise.
+- In simulated time, one such link takes 0.8 s on average for a message of 400 bytes, and 1.9 s for 1,500. So a round trip to the gateway takes 20 to 40 s with no queue (calculated).
+- The wallets take that for silence, and flood their queries. The phone alone sent floods and reports at about the 1.5 KB/s that a link can carry.
+- Its circuit has 30 s to open. It opened a new one about every 30 s for five minutes, and hardly any carried more than its greeting.
+- Each change of route also made it expedite up to 21 heads again, which is 5 KB.
+
+A longer wait for the circuit was not tried, since the floods would remain.
+
 **Tests.** `link/tests/slow.rs`, and the two slow roads in `regressions/slow_hardware.py`.
