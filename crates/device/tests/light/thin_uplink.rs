@@ -46,7 +46,7 @@ fn count(
 }
 
 #[test]
-fn checkpoints_come_five_at_a_time_and_a_payment_is_still_final_on_both_phones_in_8_s() {
+fn checkpoints_come_five_at_a_time_unless_a_payment_waits_which_is_then_final_on_both_phones_in_3_s() {
     let (mut mesh, payer, payee) = (Mesh::new("LGll"), 2, 3);
     join_by_satellite(&mut mesh, GATEWAY);
     mesh.chain(&[GATEWAY, payer, payee]);
@@ -66,13 +66,13 @@ fn checkpoints_come_five_at_a_time_and_a_payment_is_still_final_on_both_phones_i
     });
     for cents in 2..12 {
         let paid = mesh.pay(payer, payee, cents);
-        trade_elsewhere(&mut mesh, 8);
-        assert!(mesh.is_final(payer, &paid) && mesh.is_final(payee, &paid), "payment {cents}");
         trade_elsewhere(&mut mesh, 3);
+        assert!(mesh.is_final(payer, &paid) && mesh.is_final(payee, &paid), "payment {cents}");
+        trade_elsewhere(&mut mesh, 8);
     }
-    // Here the ledger signs twice a second, so in 110 s a push is due every 4.5 s.
-    let counts = counts.borrow();
-    assert!(counts["pushes"] <= 25 && counts["roots"] <= 25 && counts["tips and statuses"] <= 5 * 25, "{counts:?}");
+    // Here the ledger signs twice a second, so in 110 s a push is due every 4.5 s. Each payment may add one.
+    let (counts, most) = (counts.borrow(), 25 + 10);
+    assert!(counts["pushes"] <= most && counts["roots"] <= most && counts["tips and statuses"] <= 5 * 25, "{counts:?}");
     assert!(!counts.contains_key("others"), "{counts:?}");
 }
 
