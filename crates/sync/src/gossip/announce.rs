@@ -189,8 +189,6 @@ impl Announcer {
             let timer = match (link.is_urgent, link.pace.is_paced(), is_wide) {
                 // This wait comes again at each level of the tree.
                 (true, ..) if is_parent => Timer::FollowUp,
-                // Stalls wait for these.
-                (true, ..) if link.role == Role::Ledger => Timer::FollowUp,
                 (false, true, _) => Timer::LazyUpload,
                 (false, false, true) => Timer::LazyAnnounce,
                 _ => Timer::Announce,
