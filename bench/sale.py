@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Where a sale's time goes, hop by hop. It takes the arguments of catchment.py, and adds `stages` to each phase's figures.
+"""Where a sale's time goes, hop by hop. It takes the arguments of catchment.py, and adds `stages` to its figures.
 
     sale.py KESTREL --phones 1300 --trunks 1 --warm --strangers 20000 --elsewhere 226 --phases peak,day
 
-Each payment is also awaited at the full nodes on its way. A stage is the time since the stage before it, as a mean and as
-[p50, p90, p99, worst], in seconds. Its floor is the mean delay of the map's quickest path, with no loss, queue or work.
+Each payment is also awaited at the full nodes on its way. A stage is the seconds since the stage before it, as a mean
+and as [p50, p90, p99, worst]. Its floor is the mean delay of the map's quickest path, with no loss, queue or work.
 """
 
 import asyncio
