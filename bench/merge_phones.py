@@ -6,7 +6,7 @@
 merge_valleys.py has the map. Every wallet is restored from its key, and its page stays open. All times are seconds from
 the bridge coming up, and null is a miss: not by --limit.
 
-warned_s, proved_s   The far node disputes, and then rejects, the last lost send of every fork.
+warned_s, proved_s   The far node knows of every fork, and then rejects the last lost send of each.
 agree_s              It counts the checkpoints that the ledger had at the start, and the gateway holds side b's sends.
 final_s              Side b's sends are final at the far node. Both figures ask about a sample and the last sends.
 phones               [p50, p90, p99, last] of when a cheated wallet shows the cheat as flagged and all its payments as
@@ -174,19 +174,25 @@ class Run:
 
     async def cheat(self, phone: Node) -> None:
         stalls = self.mesh.stalls_of(next(it for it in (*self.mesh.villages, self.mesh.line) if phone in it))
-        if send := self.mesh.sends["last_lost"].get(phone.address):
-            await asyncio.sleep(self.rng.uniform(0, CHEAT_EVERY_S))
-            asking = self.spawn(self.await_all(self.mesh.far, [send], is_warned_of))
+        if phone.address in self.mesh.sends["last_lost"]:
+            asking = self.spawn(self.await_forks([phone.address]))
             asking.add_done_callback(lambda _: self.known_at.setdefault(phone, now()))
+            await asyncio.sleep(self.rng.uniform(0, CHEAT_EVERY_S))
             while stalls:
                 await self.order("cheats", phone, self.rng.choice(stalls))
                 await asyncio.sleep(CHEAT_EVERY_S)
 
-    async def await_all(self, node: Node, sends: Iterable[str], holds: Callable[[Json], bool]) -> float:
+    async def await_forks(self, accounts: Iterable[str]) -> float:
+        """A node that has started while cut off gives no provisional verdict once it hears that it is behind."""
+        return await self.await_all(self.mesh.far, accounts, lambda it: it["forked"], "standings")
+
+    async def await_all(
+        self, node: Node, ids: Iterable[str], holds: Callable[[Json], bool], kind: str = "payments"
+    ) -> float:
         """When the last of them came to hold. Only one is polled at a time, so as not to load the node."""
         at = now()
-        for send in sends:
-            while not ((reply := await node.call(f"payments/{send}"))[0] == 200 and holds(reply[1])):
+        for one in ids:
+            while not ((reply := await node.call(f"{kind}/{one}"))[0] == 200 and holds(reply[1])):
                 await asyncio.sleep(0.3)
                 at = now()
         return at
@@ -221,7 +227,7 @@ class Run:
             *(self.spawn(self.cheat(phone)) for phone in mesh.cheats if phone in self.joined),
         ]
         goals = {
-            "warned_s": self.await_all(mesh.far, forks, is_warned_of),
+            "warned_s": self.await_forks(mesh.sends["last_lost"]),
             "proved_s": self.await_all(mesh.far, forks, lambda it: it["verdict"] == "lost"),
             "gateway_has_b_s": self.await_all(mesh.gateway, probes["b"], lambda it: it["verdict"] != "waiting"),
             "far_has_a_s": self.await_checkpoint(meter, checkpoint),
@@ -350,10 +356,6 @@ class Run:
         await asyncio.gather(*(node.stop() for node in mesh.full))
         mesh.end()
         return figures | self.check()
-
-
-def is_warned_of(payment: Json) -> bool:
-    return bool(payment.get("disputed") or payment["verdict"] != "applied")
 
 
 def options() -> argparse.ArgumentParser:

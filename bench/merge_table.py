@@ -16,7 +16,7 @@ from catchment_mesh import Json
 # The three full nodes' part of the cores, as so many phones'.
 FULL_NODES_WEIGHT = 600
 ROWS: dict[str, Callable[[Json], object]] = {
-    "Every flip is disputed at the bridge": lambda run: run["warned_s"],
+    "Every fork is known at the bridge": lambda run: run["warned_s"],
     "Every flip is proved at the bridge": lambda run: run["proved_s"],
     "A cheated phone shows its rejection": lambda run: run["phones"]["rejected_s"],
     "Time to agree": lambda run: run["agree_s"],

@@ -53,4 +53,5 @@ and otherwise by whether a link of its own was half full in that second. So comp
 - 705 wallets were not restored when the bridge came up, since I allowed only 45 s. The script went on overruling them and had them pay.
   Four of 39,091 answers then failed the check, all about three honest accounts that seem to have forked in that way. I did not keep the dumps, so that is not proved.
   The script now waits until each wallet shows its true balance, and one that is late only relays.
-- The time until every flip is disputed read 550 s. The script did not take `unfunded` for a warning, which may be the reason.
+- The time until every flip is disputed read 550 s. I first blamed the script for not taking `unfunded` for a warning. In fact the far node answered 503 for every provisional payment of a stranger's,
+  seemingly since it had started while cut off and then heard that it was behind. So the count of sales accepted although known to be spent, which was 0, meant little in that run. The script now asks for each cheat's standing.
