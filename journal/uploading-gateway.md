@@ -91,7 +91,9 @@ That run did not have this change. A gateway that acknowledges slowly on purpose
 
 ## What remains
 - Gateways that do not hold the backlog must download it before they count another checkpoint, as before.
-- A ledger that restarts forgets which blocks came in bundles, and what its last checkpoints anchored. Unless it is still fetching that bundle, the gateway then catches up by a session.
+- A ledger that restarts forgets which blocks came in bundles, and what its last checkpoints anchored. If a slice was partly anchored then, its next checkpoint is too large for a push, and the gateway counts no more until the upload has ended.
+  The same holds if another gateway's large backlog is anchored meanwhile.
+- A bundle of under 96 KB is one message in the lane that announcements take. In a variant of the test a payment waited 7.75 s after the upload, at 2 KB/s. We infer that it was behind the bundle of deferred losers.
 - While the ledger is between two slices it asks no gateway for a missing source, for up to two minutes after each slice.
-- The simulation's bundles are never sliced, so it covers the forwarding of whole bundles only. It does not check agreed losers. The tests in `merge/uploading.rs` do.
+- The simulation neither checks agreed losers nor counts forwarded bundles. Only the tests in `merge/uploading.rs` are known to reach that code.
 - `settle.py` was not run again, so what these changes do to sixty gateways with overlapping backlogs is known only from the tests on virtual time.

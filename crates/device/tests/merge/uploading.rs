@@ -242,3 +242,31 @@ fn a_gateway_that_returns_with_a_backlog_of_its_own_has_new_payments_final_while
     watch.until_final(&mut mesh, &VALLEY);
     watch.assert_prompt();
 }
+
+/// The losers came to the gateway first, and go up last. So the ledger's pushes name their rivals as if those had none.
+#[test]
+fn the_feed_alone_brings_the_checkpoints_of_winners_whose_losers_the_ledger_lacks() {
+    let (mut mesh, mut watch) = (beside(&with_lower_rivals(20..30)), Watch::default());
+    mesh.cut_off(GATEWAY);
+    let [gateway, far] = mesh.phones.get_disjoint_mut([GATEWAY, FAR]).unwrap();
+    gateway.admit(|lattice| {
+        let far = far.lattice();
+        for at in far.refs(0..far.len()) {
+            lattice.insert(&far.id(at), &far.block(at), far.stored_proof(at).as_ref());
+        }
+    });
+    mesh.join(LEDGER, GATEWAY, UPLINK);
+    mesh.until(|mesh| mesh.phones[LEDGER].merge_progress().is_some());
+    mesh.meddler = Box::new(|_, message| match message {
+        Message::Session(session::Message::Frame(..)) => vec![],
+        _ => vec![message],
+    });
+    mesh.until(|mesh| {
+        watch.step(mesh);
+        assert!(watch.longest_lag < LONGEST_WAIT, "the gateway is {:?} behind", watch.longest_lag);
+        let ledger = mesh.phones[LEDGER].lattice();
+        ledger.len() - ledger.provisional() > 100_000
+    });
+    let (ledger, gateway) = (mesh.phones[LEDGER].lattice(), mesh.phones[GATEWAY].lattice());
+    assert!(ledger.losers() == 0 && gateway.losers() > 1000);
+}
