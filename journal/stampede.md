@@ -64,3 +64,5 @@ Those are nearly always the blocks that are not final at the gateway. So one tha
 A bundle would take fewer bytes, but every gateway of a valley would send its own copy, where the ledger asks for an announced block once.
 
 The question for a larger machine is whether that brings the recovery under 60 s at 400,000 accounts. With fewer accounts the ledger opens more reconciliations at once, so a smaller run cannot say.
+**That run has not been made, so the gain is not measured.** On virtual time, eight gateways that wait behind twelve stalled reconciliations have their blocks at the ledger within 20 s, and none had before.
+The downlink may be the next limit: 90,000 blocks take it about 30 s, and the feed remembers only 65,536.
