@@ -23,4 +23,14 @@ We first meant to count reports and withdrawals for each account. But old books 
 - A decision to pay a replacement freed the lost phone, so the next round paid both. A phone with the replacement's ID number now stays held. One that shares only a name or a phone number is still freed, since that is how an officer ends a neighbour's false alarm.
 - A replacement that was itself replaced was held in rounds, as a doubtful record, but `kestrel pay` paid it. Of several replacements for one phone, all but the latest now count as lost.
 
-**Tests.** `regressions/stolen_phones.py`, `emptied_agency_pays_a_phone_that_is_reported_lost`, and three in `agency/tests/register.rs`. The random test in `device/tests/issuing.rs` used to tell the device all reports before each send. It now tells each once, so lost and old disks must recover them.
+## Five more, from an independent tester
+The books withdrew any report whose two records they had, unless those still gave it. That took absence for evidence. A report that rested on a correction, or on a reversed exclusion, was withdrawn by books that lacked that change,
+and closing the replacement withdrew it too. Each time the next round paid the lost phone.
+
+A report now has a *revision*, which is the time of the last change that a person has made to either record, and takes four of the account's 15 bytes. Books withdraw it only if they have a later change,
+or if another phone of that household has been closed to the replacement. A count of changes would not do, since books that are filled again from the lists would need as many again. A report that is upheld after its withdrawal has a new revision, and so is recorded anew.
+A decision to pay the replacement no longer frees a phone with the same name, since many households have no ID number. The officer corrects the record instead.
+
+One case remains: old books lack the correction, and an officer then changes a name or a number on either record for another reason. That withdraws the report.
+
+**Tests.** `regressions/new_mechanisms.py`, `regressions/stolen_phones.py`, `emptied_agency_pays_a_phone_that_is_reported_lost`, and four in `agency/tests/register.rs`. The random test in `device/tests/issuing.rs` used to tell the device all reports before each send. It now tells each once, so lost and old disks must recover them.

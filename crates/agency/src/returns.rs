@@ -70,7 +70,8 @@ impl UsedAccount {
     }
 }
 
-/// By recalled account, the sequence number of the agency's last return of its balance.
+/// By recalled account, the sequence number of the agency's last return of its balance. If compensation has paid out all of that,
+/// it is the highest number.
 #[derive(Debug, Clone, Default)]
 pub struct LastReturns(BTreeMap<Acct, u32>);
 
@@ -83,8 +84,20 @@ impl LastReturns {
 
     /// Those of some accounts.
     pub fn of(record: &AgencyRecord<impl BlockStore>, accounts: impl IntoIterator<Item = Acct>) -> Self {
-        let last_return = |account| Some((account, record.total(&series(&record.lattice.address(account)))?.last_seq));
-        Self(accounts.into_iter().filter_map(last_return).collect())
+        let (lattice, mut last_returns) = (record.lattice, BTreeMap::new());
+        let agency = lattice.account(&lattice.network().agency_address());
+        for account in accounts.into_iter().filter(|account| lattice.heir(*account) == agency) {
+            if let Some(total) = record.total(&series(&lattice.address(account))) {
+                last_returns.insert(account, total.last_seq);
+                continue;
+            }
+            let compensated =
+                sum(Debts::new(lattice).unbounded().paid_by_agency(account).iter().map(|debt| debt.cents));
+            if compensated > 0 && compensated >= lattice.forwarded(account) {
+                last_returns.insert(account, u32::MAX);
+            }
+        }
+        Self(last_returns)
     }
 
     /// Whether the balance of this grant's payee has been given back since.

@@ -448,8 +448,8 @@ fn lost_phones(books: &Books) -> Vec<Address> {
 }
 
 #[test]
-fn paying_a_replacement_frees_no_phone_with_its_id_number() {
-    for (new, is_same_person) in [("Amal|1234||", true), ("Bilal||7654321|", false)] {
+fn paying_a_replacement_frees_no_phone_with_its_name_or_id_number() {
+    for (new, is_same_person) in [("Amal|1234||", true), ("Amal||7654321|", true), ("Bilal||7654321|", false)] {
         let folder = tempfile::tempdir().unwrap();
         let mut books = Books::open(&folder.path().join(FILE)).unwrap();
         books.import(&list(99, [(1, household("Amal|1234|7654321|")), (2, replacement(new))]), false).unwrap();
@@ -485,6 +485,24 @@ fn new_books_end_no_report_until_they_have_both_records_and_a_decision() {
         books.decide(&address(2), false, 1).unwrap();
         assert_eq!(books.lost_phones(&recorded).unwrap().ended, recorded.into());
     }
+}
+
+#[test]
+fn books_that_lack_the_decision_behind_a_report_do_not_end_it() {
+    let open_books = |decisions: &[(bool, u64)]| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        books.import(&list(99, [(1, household("Amal|1234||")), (2, replacement("Amal|1234||"))]), false).unwrap();
+        decisions.iter().for_each(|(is_paid, time)| books.decide(&address(2), *is_paid, *time).unwrap());
+        (books, folder)
+    };
+    let recorded = Vec::from_iter(open_books(&[(false, 50), (true, 50)]).0.lost_phones(&[]).unwrap().open);
+    assert_eq!(recorded.len(), 1);
+    let ended = |decisions| open_books(decisions).0.lost_phones(&recorded).unwrap().ended.len();
+    assert_eq!(ended(&[(false, 50)]), 0, "an old disk");
+    assert_eq!(ended(&[(false, 50), (true, 50), (true, 60)]), 0, "a later decision that upholds it");
+    assert_eq!(ended(&[(false, 50), (true, 50), (false, 50)]), 1, "a later exclusion");
+    assert_eq!(ended(&[(false, 60)]), 1, "a later exclusion, in books that were filled again");
 }
 
 /// Makes the books in a folder those of version 9, and opens them again.

@@ -12,8 +12,8 @@ use crate::Order;
 use crate::name_key::LOST_PHONE;
 use crate::names::{AgencyRecord, NameIndex, NamedOrder, PaymentName, Series};
 
-/// A series holds its kind, so many bytes of the account, and the source.
-const ACCOUNT_BYTES: usize = 15;
+/// A series holds its kind, so many bytes of the account, the source and the revision.
+const ACCOUNT_BYTES: usize = 11;
 
 /// That one phone is lost, and who has said so.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,9 @@ pub struct Report {
     pub account: Address,
     /// A hash of the replacement's address, or of the proposal to close the account.
     pub source: [u8; 8],
+    /// It grows with each change that a person makes to the records of the two phones. Only books that have a later change can
+    /// withdraw the report.
+    pub revision: u32,
 }
 
 /// What the chain can say of a report. The number is its payment's ordinal.
@@ -38,14 +41,14 @@ pub enum Step {
 pub struct LostPhones {
     /// The reports that hold.
     pub open: BTreeSet<Report>,
-    /// Those on the chain that the books know, and that no longer hold. One that the books have lost is in neither set.
+    /// Those on the chain that a person has ended since. One that the books merely lack is in neither set.
     pub ended: BTreeSet<Report>,
 }
 
 impl Report {
     /// `source` is any text that stays the same for one report.
     pub fn new(account: Address, source: &str) -> Self {
-        Self { account, source: Self::source_of(source) }
+        Self { account, source: Self::source_of(source), revision: 0 }
     }
 
     /// What stands for that text in a report.
@@ -58,10 +61,12 @@ impl Report {
     pub fn on_chain(index: &NameIndex, lattice: &Lattice<impl BlockStore>) -> Vec<Self> {
         let mut reports = Vec::new();
         for (series, _) in index.last_ordinals(LOST_PHONE).filter(|(_, last)| *last == Step::Made as u32) {
-            let (start, source) = series.0[1..].split_at(ACCOUNT_BYTES);
+            let (start, rest) = series.0[1..].split_at(ACCOUNT_BYTES);
+            let source: [u8; 8] = std::array::from_fn(|at| rest[at]);
+            let revision = u32::from_be_bytes(std::array::from_fn(|at| rest[source.len() + at]));
             for account in lattice.accounts_starting(start).map(|account| lattice.address(account)) {
                 if account.0.starts_with(start) && !lattice.is_closed(&account) {
-                    reports.push(Self { account, source: std::array::from_fn(|at| source[at]) });
+                    reports.push(Self { account, source, revision });
                 }
             }
         }
@@ -80,7 +85,8 @@ impl Report {
     }
 
     fn series(&self) -> Series {
-        let bytes = [&[LOST_PHONE], &self.account.0[..ACCOUNT_BYTES], &self.source].concat();
+        let bytes =
+            [&[LOST_PHONE], &self.account.0[..ACCOUNT_BYTES], &self.source, &self.revision.to_be_bytes()].concat();
         Series(bytes.try_into().expect("the parts add up to 24 bytes"))
     }
 }

@@ -1,6 +1,9 @@
 //! The phones that are reported lost. Nothing is ordered closed until two people agree, but a thief must not be paid meanwhile.
 //!
 //! The agency's chain keeps each report too: see [`kestrel_wallet::lost_phones`].
+//!
+//! Invariant: a report ends only by a person's act that came after it. Books that are old, or were filled again from the kiosks'
+//! lists, can lack the reason for a report, and that must not pass for its end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,16 +19,18 @@ impl Books {
     /// The accounts whose closing waits for approval, and those that have a replacement. `recorded` are the chain's reports.
     pub fn lost_phones(&self, recorded: &[Report]) -> Result<LostPhones> {
         let _reading = self.one_moment()?;
-        let (mut open, mut known) = (self.replaced_phones()?, BTreeSet::new());
+        let (mut open, mut ended) = (self.replaced_phones()?, BTreeSet::new());
         for (report, is_waiting) in self.proposed_closings()? {
-            known.insert(report);
             if is_waiting {
                 open.insert(report);
+            } else if recorded.contains(&report) {
+                ended.insert(report);
             }
         }
-        known.extend(self.reports_in_register(recorded)?);
-        let ended = recorded.iter().filter(|report| known.contains(report) && !open.contains(report));
-        Ok(LostPhones { ended: ended.copied().collect(), open })
+        let still_open = BTreeSet::from_iter(open.iter().map(|report| (report.account, report.source)));
+        let lapsed = Vec::from_iter(recorded.iter().filter(|it| !still_open.contains(&(it.account, it.source))));
+        ended.extend(self.ended_by_a_person(&lapsed)?);
+        Ok(LostPhones { open, ended })
     }
 
     /// Each with whether it still waits.
@@ -44,23 +49,52 @@ impl Books {
         Ok(reports)
     }
 
-    /// Those of which the register has both the phone and its replacement. The two may come in different kiosks' lists.
-    fn reports_in_register(&self, reports: &[Report]) -> Result<Vec<Report>> {
-        if reports.is_empty() {
+    /// Of reports that the register no longer gives, those whose records a person has changed since, or whose household has had
+    /// another phone closed to the replacement. The two records may come in different kiosks' lists.
+    fn ended_by_a_person(&self, lapsed: &[&Report]) -> Result<Vec<Report>> {
+        if lapsed.is_empty() {
             return Ok(Vec::new());
         }
         let query =
             "SELECT address FROM records WHERE lost_phone UNION SELECT address FROM corrections WHERE lost_phone
                      UNION SELECT address FROM households WHERE lost_phone";
         let replacements = self.list(query, [], |row| row.get::<_, String>(0))?;
-        let sources = BTreeSet::from_iter(replacements.iter().map(|address| Report::source_of(address)));
-        let mut known = Vec::new();
-        for report in reports.iter().filter(|report| sources.contains(&report.source)) {
-            if index::entry(&self.db, &report.account.to_string())?.is_some() {
-                known.push(*report);
+        let replacements = BTreeMap::from_iter(replacements.iter().map(|it| (Report::source_of(it), it)));
+        let mut ended = Vec::new();
+        for report in lapsed {
+            let old = index::entry(&self.db, &report.account.to_string())?;
+            let (Some(old), Some(new)) = (old, replacements.get(&report.source)) else { continue };
+            let is_changed = self.report(&old.address, new)?.revision > report.revision;
+            // A phone that is itself a replacement may have been lost in its turn.
+            if is_changed || (!old.details.lost_phone && self.has_inherited_from_its_household(new)?) {
+                ended.push(**report);
             }
         }
-        Ok(known)
+        Ok(ended)
+    }
+
+    fn has_inherited_from_its_household(&self, new: &str) -> Result<bool> {
+        let Some(heir) = index::entry(&self.db, new)? else { return Ok(false) };
+        let likeness = Likeness::of(&heir.details);
+        for closed in self.list("SELECT address FROM closings WHERE heir = ?", [new], |row| row.get::<_, String>(0))? {
+            if index::entry(&self.db, &closed)?.is_some_and(|closed| names_one_person(&likeness, &closed)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Its revision is the time of the last change to either record, or more if changes share a second. So a change in books that
+    /// have lost the earlier ones still counts as later.
+    fn report(&self, old: &str, new: &str) -> Result<Report> {
+        let query = "SELECT time FROM decisions WHERE address IN (?1, ?2) UNION ALL
+                     SELECT time FROM corrections WHERE address IN (?1, ?2)
+                     AND coalesce(name, id_number, phone, lost_phone) IS NOT NULL ORDER BY time";
+        let mut report = Report::new(parse(old)?, new);
+        for time in self.list(query, [old, new], |row| row.get::<_, i64>(0))? {
+            report.revision = report.revision.saturating_add(1).max(time.try_into().unwrap_or(0));
+        }
+        Ok(report)
     }
 
     fn replaced_phones(&self) -> Result<BTreeSet<Report>> {
@@ -74,18 +108,18 @@ impl Books {
         for (old, mut replacements) in replacements {
             replacements.sort_by_key(|new| new.enrolled());
             for new in &replacements {
-                reports.insert(Report::new(parse(&old)?, &new.address));
+                reports.insert(self.report(&old, &new.address)?);
             }
             // A household that has replaced one phone twice has lost the first replacement too.
             for (first, second) in replacements.iter().zip(&replacements[1..]) {
-                reports.insert(Report::new(parse(&first.address)?, &second.address));
+                reports.insert(self.report(&first.address, &second.address)?);
             }
         }
         Ok(reports)
     }
 
     /// A village may share a phone number. So of a replacement's twins, those with its name or its ID number count, or else the first.
-    /// A decision to pay it as a household of its own frees all but those with its ID number.
+    /// A decision to pay it as a household of its own frees only those with neither.
     fn phones_replaced_by(&self, statuses: &Statuses, new: &Entry) -> Result<Vec<String>> {
         // The phone that it has replaced is closed already, or its own is.
         if self.db.prepare_cached("SELECT 1 FROM closings WHERE heir = ?1 OR address = ?1")?.exists([&new.address])? {
@@ -96,10 +130,7 @@ impl Books {
             twins.extend(index::entry(&self.db, twin)?);
         }
         let is_decided = statuses.of(&new.address) == Status::Ok;
-        let is_alike = |twin: &Entry| {
-            let [has_name, has_id_number, _] = likeness.closeness(&Likeness::of(&twin.details));
-            has_id_number || (has_name && !is_decided)
-        };
+        let is_alike = |twin: &Entry| names_one_person(&likeness, twin);
         if is_decided || twins.iter().any(is_alike) {
             twins.retain(is_alike);
         } else {
@@ -111,4 +142,9 @@ impl Books {
         }
         Ok(replaced)
     }
+}
+
+fn names_one_person(likeness: &Likeness, other: &Entry) -> bool {
+    let [has_name, has_id_number, _] = likeness.closeness(&Likeness::of(&other.details));
+    has_name || has_id_number
 }
