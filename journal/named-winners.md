@@ -27,3 +27,38 @@ Sizes are calculated, for the 985 forks of `halves`.
 - **A name replaces the proof of its conflict,** and flags the account as that did.
 - **A full node goes by a new key's names only once it has counted the repeats.** Before that its anchors may be void, and a true name would look like an equivocation. A valley that was cut off across a change of key therefore waits for its bundle, as before.
 - **A light wallet reopens every loss that may rest on a name at any new key.** A thief of the old key can name a made-up winner with a checkpoint that stands.
+
+## Measured
+`bench/merge_phones.py --scale 0.05 --phones 120 --seed 660113 --agree-only`, with a development build on a busy machine that others shared. Times are from when the bridge came up.
+Each row is one run, and only two of the phones were cheated, so none of this is a p99. There is no run of the old code at this scale.
+
+| Build | Proved at the bridge | Agreed | Rejection shown, 23 links away | 30 links away |
+|---|---|---|---|---|
+| Named winners alone | 6.9 s | 37.2 s | 47.3 s | 39.6 s |
+| The same again | 6.7 s | 51.5 s | 68.0 s | 37.7 s |
+| With [the bridge's ration](../docs/light-wallets.md#while-a-large-bundle-crosses) | 7.6 s | 40.4 s | 28.7 s | 33.6 s |
+
+Only the first run went on to the checks: none of its 2,879 answers was wrong, and `bench/rule.py` agreed with both dumps. In the other two, each cheated phone's file of names came to 3.5 KB, within 20 s.
+In virtual time (`merge::named_winners`), 150 forks are final within 10 s, before the bundle has crossed.
+
+**The floor at full size is about 25 s, by calculation.** Reconciliation takes 10 s. The rivals are 79 KB, or 8 s of a 10 KB/s uplink, and the 69 KB of names come back while they go.
+This change was not run by itself at full size.
+
+## What stands in the way
+- **A name was expected to reject a payment on any phone that it reaches. It does not.** A phone far from a kiosk often holds only a confirmed payment, without its payer's chain.
+  If the send is beyond the named place, the name flags the payer, and the phone must still be told which branch the send is on. That took 13 s more with the ration, and up to 53 s without.
+  The wallet could ask about such a send as soon as the name comes. That is not built.
+- **The uplink comes before the names.** The ledger must hold a rival to name its winner, so a slower uplink delays every name.
+- **Only a gateway that is linked to the ledger passes the rivals on ahead of a bundle.**
+
+## The simulation
+On 8abe2738, 1,000 seeds pass. In them a full node went by a name without its checkpoint at 45,261 flushes, and by a replaced key's name at 323. Two equivocations showed only in a batch.
+
+| Planted bug | Result |
+|---|---|
+| A name spares the rivals that come after it | Caught by seed 12 |
+| The names' file is not synced | Caught by seed 4 |
+| A name outlives its key | Not known: the sweep was cut off after 400 s on an overloaded machine, with no failure |
+| An owner signs at a named place | The same |
+
+No test yet gives the audit a forged batch.
