@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""What independent tests found in the reports of lost phones on the agency's chain, and in returned grants."""
+"""What independent tests found in the reports of lost phones on the agency's chain, returned grants and boat files."""
 
+import shutil
 from pathlib import Path
 
 from agency_cases import close, paid_by
 from agency_disks import go_back, snapshot
+from boat_files import cut_off, digest
 from books_disks import known_at_agency
 from decisions import register
 from exclusions import decide
@@ -126,6 +128,41 @@ def grant_that_was_spent_and_compensated_counts_as_taken_back(binary: Path, trig
         [row] = done(office, "GET export/statement.csv").rows()
         seen = (money["issued"] - money["reserve"], row["amount"], row["taken_back"])
         return seen == (5000, "50.00", "0.00"), f"what has left the reserve, is paid, and is taken back: {seen}"
+
+
+@case
+def emptied_kiosk_overwrites_its_only_list_on_the_stick(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A kiosk enrols a household, writes its file, and loses its folder before the boat leaves. With the trigger the
+    operator runs the guide's command there once more."""
+    with Programme(binary) as office:
+        cut_off(office)
+        address = register(office, "newcomer", id_number="11111")
+        office.ok("boat", "stick", "--data", "kiosk")
+        office.kill("kiosk")
+        shutil.rmtree(office.dir / "kiosk")
+        office.start("kiosk")
+        if trigger:
+            office.run("boat", "stick", "--data", "kiosk")
+        said = office.ok("boat", "stick", "--data", "agency")
+        return address.encode() in done(office, "GET export/grants.csv?each=5000").body, f"the agency says: {said}"
+
+
+@case
+def boat_file_that_could_not_be_read_changes_a_digest(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency's node has just started, and with the trigger has no peer. It reads a kiosk's file."""
+    with Programme(binary) as office:
+        cut_off(office)
+        register(office, "newcomer", id_number="11111")
+        office.ok("boat", "stick", "--data", "kiosk")
+        office.stop("agency", *["ledger"] * trigger)
+        office.start("agency", uplink=True)
+        if not trigger:
+            known_at_agency(office)
+        before = digest(office, "agency")
+        ran = office.run("boat", "stick", "--data", "agency")
+        has_changed = digest(office, "agency") != before
+        is_told = "1 new blocks" in ran.stdout + ran.stderr
+        return has_changed == is_told, f"the digest has changed: {has_changed}. It says: {ran.stdout}{ran.stderr}"
 
 
 if __name__ == "__main__":
