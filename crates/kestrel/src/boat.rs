@@ -1,6 +1,7 @@
 //! `kestrel boat`: reads the files on a memory stick into a running node, and writes that node's own.
 
 use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -16,6 +17,8 @@ use crate::client::api::{Api, code, when_ready};
 use crate::spinner;
 
 const EXTENSION: &str = "kestrel-boat";
+/// In the data folder: the hash of each file that this command has written from it, one to a line.
+const WRITTEN: &str = "boat-written";
 const LONGEST: Duration = Duration::from_secs(6 * 3600);
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 /// The agency's node takes a list of households only once it has compared its blocks with a peer's.
@@ -23,7 +26,7 @@ const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The stick's folder. Every *.kestrel-boat in it is read, and this node's earlier file is replaced
+    /// The stick's folder. Other nodes' *.kestrel-boat files in it are read, and this node's earlier file is replaced
     folder: PathBuf,
     /// The node's data folder
     #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
@@ -37,6 +40,7 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
     let api = Api::of(data)?;
     let console = api.get("console").context("boat files are written and read at a kiosk or a gateway")?;
     let own = folder.join(console["address"].as_str().unwrap_or_default()).with_extension(EXTENSION);
+    keep_if_forgotten(&own, data).with_context(|| format!("cannot check {}", own.display()))?;
     let mut files = files_in(folder).with_context(|| format!("cannot read the folder {}", folder.display()))?;
     files.retain(|path| *path != own);
 
@@ -52,9 +56,38 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
         refused += report(path, read(&api, path));
     }
     let size = write(&api, &own, readers).with_context(|| format!("nothing was written to {}", own.display()))?;
+    // Without this line the file is only kept a second time.
+    _ = note_written(&own, data);
     println!("Wrote {}, of {size} bytes.", own.display());
     ensure!(refused == 0, "{refused} of the {} files in {} could not be read", files.len(), folder.display());
     Ok(())
+}
+
+/// Renames the node's earlier file unless this data folder wrote it. After an old or empty disk, that file may be the only copy
+/// of households and payments. Under its new name it is read like any other, here and in town.
+fn keep_if_forgotten(own: &Path, data: &Path) -> Result<()> {
+    if !own.is_file() {
+        return Ok(());
+    }
+    let (hash, written) = (hash_of(own)?, fs::read_to_string(data.join(WRITTEN)).unwrap_or_default());
+    if !written.lines().any(|line| line == hash) {
+        let kept = own.with_extension(format!("{}.{EXTENSION}", &hash[..16]));
+        fs::rename(own, &kept)?;
+        println!(
+            "Kept {}: it may have what this node has lost. Delete it once the agency has read it.",
+            kept.display()
+        );
+    }
+    Ok(())
+}
+
+fn note_written(own: &Path, data: &Path) -> Result<()> {
+    let mut written = File::options().create(true).append(true).open(data.join(WRITTEN))?;
+    Ok(writeln!(written, "{}", hash_of(own)?)?)
+}
+
+fn hash_of(path: &Path) -> Result<String> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
 }
 
 fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
