@@ -55,3 +55,40 @@ and otherwise by whether a link of its own was half full in that second. So comp
   The script now waits until each wallet shows its true balance, and one that is late only relays.
 - The time until every flip is disputed read 550 s. I first blamed the script for not taking `unfunded` for a warning. In fact the far node answered 503 for every provisional payment of a stranger's,
   seemingly since it had started while cut off and then heard that it was behind. So the count of sales accepted although known to be spent, which was 0, meant little in that run. The script now asks for each cheat's standing.
+
+## Keeping queries off the bridge
+| Option | Why, or why not |
+|---|---|
+| A fifth lane on the link, with a tenth's share | Not built. It would serve any transport, but the queue would then stand in the gateway's outbox, up to 256 reports for each of the far node's neighbours, where no new payment can overtake. |
+| The far node hides its route to the ledger until it has caught up | Not built. Nothing would cross, so no check could find a double spend that is made during the merge. |
+| Only a ration at the far node | Not enough. A wallet has one watch, and a stall whose watch waits for the bridge hears of no new payment. 3,000 watches take an hour at 2 KB/s (*calculated*). |
+| **A ration, and the far node answers in the gateway's place** | Chosen. The ration bounds the bridge whatever wallets do, and the answers leave it to the checks. |
+
+The node says that it has a backlog only once its ration is short or 16 wallets wait at it. So a hamlet still gets finality from the gateway during a merge.
+A wallet heeds that only from a node on its own route, or a kiosk that is a month behind would keep its neighbours from a gateway that they can reach.
+The shortcut's limit of 24 links is now only a preference: over a tenth of the benchmark's phones are further than that from the only full node.
+The ration replaces the meter with which a lagging gateway spared its uplink. That gave each neighbour the whole rate while no other had a queue.
+
+**Its gain by itself.** `halves` at a quarter, seed 7, one run each, on 12 cores of a busy machine. The change was built on 8cb6c1ae, and still counted a report as 512 bytes and its evidence.
+
+| | No phones | 110 phones, before | 110 phones, after |
+|---|---|---|---|
+| The gateway holds the valley's blocks | 108 s | 126 s | 114 s |
+| Towards the far node, by the bundle's last byte | 2,600 KB | 4,250 KB | 2,790 KB |
+| The two nodes agree | 158 s | 255 s | **197 s** |
+
+So the bridge carries 1.07 times the bytes, where it carried 1.6 times. The time is 1.25 times that with no phones, which **misses** the aim of 1.15.
+The rest is spent after the last byte, about 40 s against 20. A run with 300 phones was stopped after 100 s. Its first piece left after 46 s, against 11 s with none, and the cause is not known.
+On virtual time, where processors cost nothing, 40 wallets slow a bundle by under 15% (`light::bridge`).
+
+**Wrong guesses.**
+- I first put the word of a backlog in the confirmation. Wallets keep those in their logs, so older folders would not have opened. It is now hashed with the evidence.
+- A report was taken to be 512 bytes and its evidence. A watch's report names many blocks, and the reports got 2.4 KB/s in place of 2.
+- My first test of the ration passed with no query in it, since its wallets had heard of the shortcut while they were cut off.
+
+**What stands in the way.**
+- When the bundle had arrived, 1 MB of reports crossed in 50 s. I guess that the far node stops being a shortcut while it admits the bundle, when the ration has ended too. That would grow with the phones.
+- A stall in the merging valley waits 60 s for a finality that cannot come before the bundle.
+- A wallet whose watch waits on the route sends no check of its own under overload. That is now only one that has no shortcut.
+- Floods are not rationed. A check that has waited two to four minutes is flooded.
+- Only a direct link between full nodes counts as a bridge, and the transport `mesh` applies no ration.
