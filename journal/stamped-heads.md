@@ -1,6 +1,7 @@
 # A crowd's head queries end at the nearest certified node
 
 After a power cut, 6,667 phones on 16 cores never all became able to pay: 3,983 still waited after 300 s. This entry says why, and what was changed.
+**The trunks now carry half as much, but the full size has not been shown to recover.** [The tables](catchment-time.md) say where the time goes.
 Figures are measured unless they are marked as calculated.
 
 ## The benchmark hid it
@@ -42,3 +43,41 @@ Lost chains are still passed on, because their owners count the time for answers
 
 ## Each change by itself
 The question for separate machines: which of these changes brings a catchment through a power cut at 417 phones a core, and what is the next limit? The shared machine was too busy to say.
+
+Each row is one run of `catchment.py --phones 2500 --trunks 1 --strangers 40000 --elsewhere 226 --join-rate 37 --restart-rate 37 --rate 1.5 --limit 80 --seed 4101 --phases power`, on a virtual machine of its own with 8 cores.
+That is 312 phones a core, so it is easier than the aim. All but the first row also have the change that wakes a light wallet less often. Every audit found all 2,500 balances right.
+
+| | Time that the host took | Power cut: p50, p90, p99 from the last start | Its trunk, in and out | Cold join: p50, p90, p99 from a path |
+|---|---|---|---|---|
+| 8cb6c1ae | 1% | 17, 40, 48 s | 6.5, 9.5 KB/s | 35, 55, 63 s; 2 missed |
+| Neither change | 7% | 19, 42, 49 s | 6.6, 8.6 KB/s | 67 s; 447 missed |
+| Stamps alone | 8% | 14, 30, 37 s | 3.6, 5.0 KB/s | 27, 43, 48 s |
+| Holding errands alone | 3% | 13, 32, 38 s | 6.3, 8.4 KB/s | 34, 54, 62 s |
+| **Both** | 10% | 12, 22, 31 s | 3.2, 4.5 KB/s | 42, 63 s; 51 missed |
+| Both, and holding queries (below) | 16% | 18, 26, 37 s | 4.5, 5.7 KB/s | 26, 32, 47 s |
+| Both, with a kiosk in each village | 11% | 21, 31, 37 s | 2.6, 3.6 KB/s | 25, 43, 52 s |
+
+The machines differed more than the variants did. Holding queries hardly touches a cold join, so the fifth and sixth joins are nearly the same program, and one missed where the other took 47 s.
+Only the bytes are clear. In every run the processors were 84 to 99% busy for the worst ten seconds, so more kiosks bought no time, though they cut the join's busiest road from 18 to 11 KB/s.
+
+On virtual time (`one_gateway`, 700 phones, no limit on processors), both changes cut a power cut's outward bytes on the trunks from 2,260 to 579 B/s, and a phone's messages only from 322 to 315.
+The p99 went from 13.6 to 14.8 s, since a stamp is slower than an empty road. That run held only a wallet's own errands.
+
+**Holding queries lost.** It keeps back a head query and an idle watch to any lesser node while the village starts, for up to 60 s. Those are 93 of the 315 messages. Fewer phones waited twice (1,296 against 1,782), but no time was gained.
+It would also keep a village that really is cut off from paying for 30 s more, and a kiosk that left meanwhile would never have been asked. It is in the history, and reverted.
+
+## The full size
+One run with 6,667 phones and `--valley` on 16 cores, seed 52817. The cold join took 110 s at p99, against 105 s before on 32 cores. **The power cut collapsed:** 6,284 phones still waited about 80 s after the last start.
+The machine had 64 GB, of which 1 was free before the cut. It later stalled for minutes, and the process that replays the other catchments died, which ended the script before the audit. So this run cannot say how much was the want of memory.
+
+The processors were full from the 55th second on. The busiest road filled about 30 s after the routes came, which is when wallets give up on a silent kiosk. My guess is that kiosks got no stamp in time, and that the way past a liar then brought the old collapse back.
+The patience is longer under overload, but only for a wallet that knows of it. A signed word from the kiosk that it holds the query would tell the two cases apart.
+
+## What stands in the way
+- **Messages, not bytes.** Of a phone's 315, routes and distances are 79, cancellations and closings 51, and queries with their reports 98. Stamps remove about 13.
+- **Leaves in a cold join.** They are 40% of its bytes, and the busiest road is full for most of a minute. The last phones are 21 links from a certified node. I did not build watches that stay at their kiosk through a heal.
+- **Notes flood.** In the benchmark a payer is seldom the stall's neighbour, so her note is relayed. At 200 phones that was the commonest message at the peak, with 300 a payment.
+
+## The tests
+`light::stamped_heads` has the directed tests. One measures the window for a fork both ways, and requires the stamp's to be no longer. Its crowd of 300 fails without stamps, and `light::starting_village` fails without the hold.
+The simulation's scene `CrowdAtStaleKiosk` passed 60 seeds, with 159 stamped answers. With the planted bug `kiosk-needs-no-stamp`, seeds 2900000014 and 2900000029 fail.
