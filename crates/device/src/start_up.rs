@@ -70,11 +70,6 @@ impl StartUp {
             && !clock.expired(Timer::LongestStartingVillage, Duration::ZERO)
     }
 
-    /// Whether it asks no lesser node than the ledger for now. That leaves half of [`Timer::Hearsay`] for an answer.
-    pub fn holds_queries(&self, clock: &Clock) -> bool {
-        self.is_village_starting(clock) && !clock.expired(Timer::JustStarted, Duration::ZERO)
-    }
-
     fn has_just_started(&self, clock: &Clock) -> bool {
         clock.now() < Timer::JustStarted.period() || self.is_village_starting(clock)
     }
