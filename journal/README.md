@@ -127,6 +127,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
 | | [wake-ups](wake-ups.md) | A light wallet runs on one thread, and passes messages on without its owner. |
 | | [slow-radios](slow-radios.md) | A probe tells a lost handshake from a slow one. |
+| | [wait-at-a-stall](wait-at-a-stall.md) | Where a sale spends its time, and which pushes do not wait. |
 | | [uploading-gateway](uploading-gateway.md) | A gateway forwards a bundle as it arrives, and gets its checkpoints as bare heads. |
 | | [roll-ups](roll-ups.md) | They would take the merge with an anchored valley from 573 s to 461 s. They are not built. |
 | | [thin-uplink](thin-uplink.md) | The ledger pushes small deltas, several checkpoints at a time. |

@@ -28,7 +28,7 @@ Seconds until ten messages of 200 bytes have crossed each way, in simulated time
 | 2,000 | 20% | 1 s | 7.6, 14 | 5.4, **22** |
 | 20,000 | 20% | 1 s | 2.8, 8.3 | **3.1**, 6.7 |
 
-The floor at 300 B/s is 20 s: three flights of 4.1 s, the messages' 7 s, and the delays.
+On real processes the payment behind the road of 300 B/s is now final in 19 s, for 10 KB. The table's floor at 300 B/s is 20 s: three flights of 4.1 s, the messages' 7 s, and the delays.
 
 ## What it costs, and what failed
 - Under heavy loss a probe can be lost too. At 20 KB/s and 30% loss a link now takes 3.2 s to come up, and took 2.3 (means of ten).
@@ -45,6 +45,13 @@ We had guessed that starting links was the cause here too. The phone's log says 
 - Its circuit has 30 s to open. It opened a new one about every 30 s for five minutes, and hardly any carried more than its greeting.
 - Each change of route also made it expedite up to 21 heads again, which is 5 KB.
 
-A longer wait for the circuit was not tried, since the floods would remain.
+A longer wait for the circuit was not tried, since the floods would remain. Two more runs used 8abe2738, which has the new handshake, side by side on a very busy machine:
+
+| Transport | Settled after the last fault | Checks over 60 s | The judge also found |
+|---|---|---|---|
+| `routes` | Not in 300 s | 7 | One stale last balance (P3). The full phone answered 410 for a payment (P47), which was not traced. |
+| `mesh` | In 218 s | 2 | One stale last balance (P3). An heir could not spend both balances (P116), which was not traced. |
+
+The faults differed, since their draws depend on timing.
 
 **Tests.** `link/tests/slow.rs`, and the two slow roads in `regressions/slow_hardware.py`.
