@@ -46,7 +46,7 @@ pub fn neighbour(bytes: &[u8]) {
 }
 
 /// `kind` picks its purpose.
-pub(super) fn question(asker: usize, kind: u8) -> Question {
+fn question(asker: usize, kind: u8) -> Question {
     let open = WORLD.fixture.network.open_id(WORLD.people[asker].address());
     let head = Question::for_head([kind; 16], open);
     match kind % 3 {

@@ -8,7 +8,6 @@ mod disk;
 mod floor;
 mod http;
 mod light;
-mod mesh;
 mod notaries;
 mod office;
 mod peer;
@@ -31,7 +30,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 37] = [
+pub const TARGETS: [Target; 36] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -48,7 +47,6 @@ pub const TARGETS: [Target; 37] = [
     Target { name: "light-message", run: light::message, seeds: light::message_seeds },
     Target { name: "light-records", run: light::records, seeds: light::record_seeds },
     Target { name: "floor", run: floor::neighbour, seeds: scripts },
-    Target { name: "mesh", run: mesh::neighbour, seeds: scripts },
     Target { name: "circuit", run: circuit::far_end, seeds: circuit::seeds },
     Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "code", run: code::frames, seeds: code::seeds },

@@ -75,25 +75,10 @@ impl Pair {
     /// The cheat is a light wallet. The victim is certified, or else is a light wallet with this disk, and a relay to an
     /// honest certified node.
     pub fn with_light_cheat(disk: Option<MemoryDisk>) -> Self {
-        Self::with_light_cheat_and(disk, |_| {})
-    }
-
-    /// The same, but the victim and the node behind it use `mesh`.
-    pub fn on_mesh(disk: Option<MemoryDisk>) -> Self {
-        Self::with_light_cheat_and(disk, Device::use_mesh)
-    }
-
-    fn with_light_cheat_and(disk: Option<MemoryDisk>, prepare: fn(&mut Device<MemoryDisk>)) -> Self {
         let mut cheat = WORLD.open_light(CHEAT, MemoryDisk::default()).unwrap();
         cheat.declare_new_key().unwrap();
-        let is_relay = disk.is_some();
-        let mut victim = disk.map_or_else(|| certified(VICTIM), |disk| WORLD.open_light(VICTIM, disk).unwrap());
-        prepare(&mut victim);
-        if !is_relay {
-            return Self::of([victim, cheat], Duration::from_secs(12));
-        }
-        let mut upstream = certified(WITNESS);
-        prepare(&mut upstream);
+        let Some(disk) = disk else { return Self::of([certified(VICTIM), cheat], Duration::from_secs(12)) };
+        let (mut victim, mut upstream) = (WORLD.open_light(VICTIM, disk).unwrap(), certified(WITNESS));
         victim.link_up(UPLINK, WORLD.people[WITNESS].key.public());
         upstream.link_up(UPLINK, WORLD.people[VICTIM].key.public());
         Self { upstream: Some(upstream), ..Self::of([victim, cheat], Duration::from_secs(12)) }
