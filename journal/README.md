@@ -367,6 +367,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
 | | [A full road looked like a liar](backpressure.md) |
 | | [One transport for light wallets, built beside the old one](mesh.md) |
+| | [The new transport in the product](mesh-in-the-product.md) |
 | | [A payer behind a crowd could not look her payees up](payees-behind-a-crowd.md) |
 | | [Honest money was Risky just before it became final](outdated-before-final.md) |
 | | [Queries in a dead end passed for an overload](dead-end-crowd.md) |

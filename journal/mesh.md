@@ -1,6 +1,6 @@
 # One transport for light wallets, built beside the old one
 
-`crates/mesh` is whole and passes its own simulation. **Nothing uses it yet.** The old transport stays until the new one has done as well in the product.
+`crates/mesh` is whole and passes its own simulation. The old transport stays until the new one has done as well in the product. [A later entry](mesh-in-the-product.md) says how it was connected, and where the plan below was wrong.
 
 ## The problem
 A wallet's question can travel by a route, a shortcut, a hedge or a flood, each with its own table, timers and brakes. Behind [a full road](backpressure.md) each of them adds to the queue,
