@@ -17,7 +17,7 @@ That left other work on them undisturbed. To delete them, remove those fields of
 
 The plan was wrong in these places:
 - **Answers cannot replace each other.** A watch's first report brings proofs, and repeating those in each later one would multiply its bytes. An answer now says how many it follows, and relays keep them in order.
-- **A gateway cannot answer every head itself.** Only the ledger knows of a block that reaches it by another gateway, so owners signed over saved payments in about 20 tests. A gateway now passes on 16 at once, as before.
+- **A gateway cannot answer every head itself.** Only the ledger knows of a block that reaches it by another gateway, so in one test an owner signed over it. In about 20 others she did not become able to sign in time. A gateway now passes on 16 at once, as before, and nearly all of those pass.
 - **An answered head must outlive its path.** Otherwise each relay's restart made everybody behind it ask the ledger again.
 - **A gateway must not announce distance 0.** Circuits need the links to the ledger, and a distance now also names its end, for splices and for a change of gateway.
 - **A watch cannot wait 20 to 40 s to widen once the owner trades,** so a payment ends that wait. On links of 1 s that raised a cut-off village's widened copies from 1,459 to 2,560, together with other changes.
@@ -74,8 +74,8 @@ The processors never ran out here, and that overload is what `mesh` is meant to 
 We infer that credit holds a road at 14 KB/s of 20, and that the rest of the cost is from asks that carry an enrolment, which each relay checks. The old relay also remembers certificates, and `mesh` does not yet.
 
 ## Advice on the second gate
-On this evidence, keep the old transport. With [stamps](stamped-heads.md) it recovers this catchment, and `mesh` is no better at anything that a user sees.
-It is not smaller either: the crate and its joints have about 5,000 lines, against the 5,175 that they would replace.
+On this evidence, keep the old transport. With [stamps](stamped-heads.md) it recovers this catchment, and `mesh` shows no gain that holds on all three seeds, but for a road that is less full.
+It is not much smaller either: the crate and its joints have about 5,000 lines, and would replace 5,175 and the old distances and heartbeats.
 
 One run could change that: a power cut at 400 phones a core, where the old transport collapsed. Make it before any more porting.
 - If the old transport recovers there too, or `mesh` does not, revert `mesh`.
