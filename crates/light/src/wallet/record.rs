@@ -180,7 +180,7 @@ impl LightWallet {
         log.extend(held);
         log.extend(self.conflicts.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
-        log.extend(self.debts.compact(&self.payments));
+        log.extend(self.debts.compact(&self.holdings.held, &self.payments));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.extend(self.confirmations.records());
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));

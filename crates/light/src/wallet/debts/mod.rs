@@ -255,8 +255,10 @@ impl KnownDebts {
     }
 
     /// Forgets the sends that have left her history, and returns the records of all the rest.
-    pub fn compact(&mut self, payments: &Payments) -> Vec<Record> {
-        self.repayments.retain(|send, _| send.account == self.owner || payments.get(send).is_some());
+    pub fn compact(&mut self, held: &PartialLattice, payments: &Payments) -> Vec<Record> {
+        // A held payment that her history has no room for yet may be listed later, without coming again.
+        let may_be_shown = |send: &BlockId| payments.get(send).is_some() || held.terms(&self.owner, send).is_some();
+        self.repayments.retain(|send, _| send.account == self.owner || may_be_shown(send));
         self.stated.retain(|send, _| payments.get(send).is_some());
         let mut records = Vec::from_iter(self.repayments.iter().map(|(send, it)| DebtRecord::Repays(*send, *it)));
         records.extend(self.discharges.iter().map(|(send, it)| DebtRecord::Discharges(*send, *it)));
