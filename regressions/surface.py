@@ -380,7 +380,7 @@ def dump_cuts_a_light_wallets_log():
             ran = market.run("dump", "--data", node.data)
             return len(damaged) - log.stat().st_size, len(damaged), ran.returncode != 0 or ran.stderr != ""
 
-    cut, _, has_warned = dump("*.log")
+    cut, _, has_warned = dump("blocks.log")
     control(not cut and has_warned, "a full node's log was cut, or there was no warning")
     cut, size, has_warned = dump("light-*.log", "--light")
     return (cut or not has_warned) and f"it deleted {cut} of the log's {size} bytes; warned: {has_warned}"

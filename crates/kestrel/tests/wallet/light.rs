@@ -187,8 +187,8 @@ fn trade_goes_on_three_days_from_a_gateway_and_an_old_proof_that_nothing_explain
     let payments = get(&stall, "wallet")["payments"].as_u64().unwrap();
     drop(stall);
     let (dump, id) = (town.run("dump --data stall"), told["id"].as_str().unwrap());
-    // The row ends with the order's tag, if the send has one, and with no due date.
-    let send = dump.lines().find(|row| row.starts_with(id)).and_then(|row| row.strip_suffix(','));
+    // The row ends with the order's tag, if the send has one, and with no due date and no named winners.
+    let send = dump.lines().find(|row| row.starts_with(id)).and_then(|row| row.strip_suffix(",,"));
     let untagged = send.map(|row| row.trim_end_matches(|it: char| it.is_ascii_digit()));
     assert!(untagged.is_some_and(|row| row.ends_with(",1250,,,applied,0,1250,,,,,")), "{dump}");
     assert!(dump.contains(&format!(",receive,,,{id},,applied,0,1250")), "{dump}");
