@@ -316,6 +316,7 @@ impl World {
         self.check_device(host)?;
         self.check_named_without_key(host)?;
         self.check_circuits(host)?;
+        self.hosts[host].doubts.note_actions(&actions);
         self.check_doubts(host)?;
         self.check_backlogs(host)?;
         self.take_jobs(host);

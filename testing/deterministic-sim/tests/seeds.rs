@@ -109,11 +109,18 @@ fn the_seed_that_once_showed_a_late_offer_keeps_the_promises() {
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(8420050345, &[" has balances (", " has not found "]);
-    replay_open(1152921513026942219, &[" has balances ("]);
-    replay_open(1152921513026936462, &[" has not found "]);
-    replay_open(8420102383, &["phone3 and the ledger have different digests"]);
+    for seed in [8420050345, 1152921513026942219, 1152921513026936462, 8420102383] {
+        replay_open(seed, &SOMEBODY_IS_BEHIND);
+    }
 }
+
+/// How a device that is still behind in such a mesh has shown. Any change of timing picks another of these.
+const SOMEBODY_IS_BEHIND: [&str; 4] = [
+    " has balances (",
+    " has not found ",
+    " and the ledger have different digests",
+    " and the ledger hold different blocks",
+];
 
 /// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
 const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [

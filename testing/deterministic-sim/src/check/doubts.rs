@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Day, Hash, Lattice, Verdict};
-use kestrel_node::Message;
+use kestrel_node::{Action, Message};
 use kestrel_sync::{gossip, session};
 use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::Origin;
@@ -31,6 +31,8 @@ pub struct HeldDoubts {
     pub has_bundle: bool,
     /// Whether a bundle went in with that flush. Its disputes end in the next.
     has_admitted: bool,
+    /// Whether it has had a frame of a reconciliation, and has sent none since. A peer's opening frames may wait for their turn.
+    owes_reply: bool,
 }
 
 /// The messages that can end a doubt. Blocks that a lattice takes in are seen there.
@@ -103,6 +105,10 @@ struct Doubt {
     earlier_words: Option<Hash>,
 }
 
+fn is_reconciliation(message: &Message) -> bool {
+    matches!(message, Message::Session(session::Message::Frame(_, session::Frame::Reconcile(_))))
+}
+
 /// The hash of what certified nodes have said of a payment. Her own claim changes its basis, and not this.
 fn words_of(basis: Basis) -> Option<Hash> {
     match basis {
@@ -144,6 +150,15 @@ impl HeldDoubts {
 
     pub(super) fn note_message(&mut self, message: &Message) {
         self.news.note(message);
+        self.owes_reply |= is_reconciliation(message);
+    }
+
+    /// A reconciliation that has waited for its turn is read in the flush that replies to it.
+    pub fn note_actions(&mut self, actions: &[Action]) {
+        let is_reply = |action: &Action| matches!(action, Action::Send(_, message) if is_reconciliation(message));
+        if self.owes_reply && actions.iter().any(is_reply) {
+            (self.news.has_comparison, self.owes_reply) = (true, false);
+        }
     }
 
     pub fn note_shown(&mut self) {
@@ -165,7 +180,7 @@ impl World {
         }
         held.end_admitted_disputes();
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
-        held.has_admitted = false;
+        (held.has_admitted, held.owes_reply) = (false, false);
     }
 
     /// Call it after every flush.
@@ -194,6 +209,7 @@ impl World {
             lattice,
             has_bundle: device.is_admitting(),
             has_admitted: held.has_bundle && has_grown,
+            owes_reply: held.owes_reply,
         };
         let HeldDoubts { payments: earlier, news, .. } = std::mem::replace(held, now);
         watched.extend(&earlier);
