@@ -31,6 +31,9 @@ A report now has a *revision*, which is the time of the last change that a perso
 or if another phone of that household has been closed to the replacement. A count of changes would not do, since books that are filled again from the lists would need as many again. A report that is upheld after its withdrawal has a new revision, and so is recorded anew.
 A decision to pay the replacement no longer frees a phone with the same name, since many households have no ID number. The officer corrects the record instead.
 
-One case remains: old books lack the correction, and an officer then changes a name or a number on either record for another reason. That withdraws the report.
+The tester then showed that any later change did that in books that lacked the correction, even the usual decision to pay the replacement. So a change now counts only if some version of the two records
+has been alike in those books, or the replacement is excluded or no longer reports a lost phone.
+
+One case remains, and has no test: old books have an exclusion and lack its reversal, and an officer then corrects either record. That withdraws the report.
 
 **Tests.** `regressions/new_mechanisms.py`, `regressions/stolen_phones.py`, `emptied_agency_pays_a_phone_that_is_reported_lost`, and four in `agency/tests/register.rs`. The random test in `device/tests/issuing.rs` used to tell the device all reports before each send. It now tells each once, so lost and old disks must recover them.

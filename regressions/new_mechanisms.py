@@ -68,6 +68,29 @@ def list_that_is_read_again_withdraws_a_corrected_report(binary: Path, trigger: 
 
 
 @case
+def paying_the_replacement_withdraws_a_report_that_the_books_lack(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency loses its folder, reads the kiosk's list again, and decides to pay the replacement. With the trigger
+    only a lost correction had named the lost phone."""
+    with Programme(binary) as office:
+        correct_a_report(office, trigger)
+        lose_agency(office)
+        carry_list(office)
+        decide(office, "new", True)
+        return round_leaves_out_the_old_phone(office)
+
+
+@case
+def correcting_the_members_withdraws_a_report_that_the_books_lack(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The agency's disk goes back, and an officer then changes only the replacement's members. The same trigger."""
+    with Programme(binary) as office:
+        correct_a_report(office, trigger)
+        go_back(office, has_uplink=True)
+        path = f"households/{office.address('new')}"
+        done(office, f"PUT {path}", done(office, f"GET {path}").json()["household"]["details"] | {"members": 5})
+        return round_leaves_out_the_old_phone(office)
+
+
+@case
 def old_books_withdraw_a_report_that_was_upheld_later(binary: Path, trigger: bool) -> tuple[bool, str]:
     """An officer excludes a replacement, and then reverses that. The agency's disk goes back to between the two
     decisions, or with no trigger to before both."""

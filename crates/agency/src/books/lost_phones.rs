@@ -13,7 +13,7 @@ use super::households::parse;
 use super::index::{self, Entry};
 use super::likeness::Likeness;
 use super::statuses::Statuses;
-use super::{Books, Result, Status};
+use super::{Books, Details, Result, Status};
 
 impl Books {
     /// The accounts whose closing waits for approval, and those that have a replacement. `recorded` are the chain's reports.
@@ -64,13 +64,35 @@ impl Books {
         for report in lapsed {
             let old = index::entry(&self.db, &report.account.to_string())?;
             let (Some(old), Some(new)) = (old, replacements.get(&report.source)) else { continue };
-            let is_changed = self.report(&old.address, new)?.revision > report.revision;
+            let is_later = self.report(&old.address, new)?.revision > report.revision;
+            let is_changed = is_later && (self.have_resembled(&old.address, new)? || self.is_disowned(new)?);
             // A phone that is itself a replacement may have been lost in its turn.
             if is_changed || (!old.details.lost_phone && self.has_inherited_from_its_household(new)?) {
                 ended.push(**report);
             }
         }
         Ok(ended)
+    }
+
+    /// Whether any version of the two records did. If not, these books never gave the report, so no change was meant to end it.
+    fn have_resembled(&self, old: &str, new: &str) -> Result<bool> {
+        let query = "SELECT name, id_number, phone, place FROM records WHERE address = ?1 UNION
+                     SELECT coalesce(name, ''), coalesce(id_number, ''), coalesce(phone, ''), coalesce(place, '')
+                     FROM corrections WHERE address = ?1";
+        let versions = |address: &str| {
+            self.list(query, [address], |row| {
+                let (name, id_number, phone, place) = row.try_into()?;
+                Ok(Likeness::of(&Details { name, id_number, phone, place, ..Details::default() }))
+            })
+        };
+        let (olds, news) = (versions(old)?, versions(new)?);
+        Ok(olds.iter().any(|old| news.iter().any(|new| new.closeness(old)[2])))
+    }
+
+    /// Whether a replacement is excluded, or no longer says that a phone was lost.
+    fn is_disowned(&self, new: &str) -> Result<bool> {
+        let says_lost = index::entry(&self.db, new)?.is_some_and(|entry| entry.details.lost_phone);
+        Ok(!says_lost || self.statuses()?.of(new) == Status::Excluded)
     }
 
     fn has_inherited_from_its_household(&self, new: &str) -> Result<bool> {
