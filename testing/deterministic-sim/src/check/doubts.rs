@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Day, Hash, Lattice, Verdict};
 use kestrel_node::{Action, Message};
-use kestrel_sync::{gossip, session};
+use kestrel_sync::{Peer, gossip, session};
 use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
@@ -31,8 +31,8 @@ pub struct HeldDoubts {
     pub has_bundle: bool,
     /// Whether a bundle went in with that flush. Its disputes end in the next.
     has_admitted: bool,
-    /// Whether it has had a frame of a reconciliation, and has sent none since. A peer's opening frames may wait for their turn.
-    owes_reply: bool,
+    /// By link, the session of the last frame of a reconciliation that it has not replied to. Opening frames may wait for their turn.
+    unanswered: BTreeMap<Peer, u32>,
 }
 
 /// The messages that can end a doubt. Blocks that a lattice takes in are seen there.
@@ -105,8 +105,12 @@ struct Doubt {
     earlier_words: Option<Hash>,
 }
 
-fn is_reconciliation(message: &Message) -> bool {
-    matches!(message, Message::Session(session::Message::Frame(_, session::Frame::Reconcile(_))))
+/// The session's number, if this is a frame of a reconciliation.
+fn reconciliation_of(message: &Message) -> Option<u32> {
+    match message {
+        Message::Session(session::Message::Frame(session, session::Frame::Reconcile(_))) => Some(*session),
+        _ => None,
+    }
 }
 
 /// The hash of what certified nodes have said of a payment. Her own claim changes its basis, and not this.
@@ -148,16 +152,19 @@ impl HeldDoubts {
         self.payments.retain(|_, doubt| !(doubt.is_dispute && self.has_admitted));
     }
 
-    pub(super) fn note_message(&mut self, message: &Message) {
+    pub(super) fn note_message(&mut self, peer: Peer, message: &Message) {
         self.news.note(message);
-        self.owes_reply |= is_reconciliation(message);
+        self.unanswered.extend(reconciliation_of(message).map(|session| (peer, session)));
     }
 
     /// A reconciliation that has waited for its turn is read in the flush that replies to it.
     pub fn note_actions(&mut self, actions: &[Action]) {
-        let is_reply = |action: &Action| matches!(action, Action::Send(_, message) if is_reconciliation(message));
-        if self.owes_reply && actions.iter().any(is_reply) {
-            (self.news.has_comparison, self.owes_reply) = (true, false);
+        for action in actions {
+            if let Action::Send(peer, message) = action
+                && let Some(session) = reconciliation_of(message)
+            {
+                self.news.has_comparison |= self.unanswered.remove(peer) == Some(session);
+            }
         }
     }
 
@@ -180,7 +187,8 @@ impl World {
         }
         held.end_admitted_disputes();
         held.payments.retain(|_, doubt| doubt.is_shown || !loses_power);
-        (held.has_admitted, held.owes_reply) = (false, false);
+        held.has_admitted = false;
+        held.unanswered.clear();
     }
 
     /// Call it after every flush.
@@ -209,7 +217,7 @@ impl World {
             lattice,
             has_bundle: device.is_admitting(),
             has_admitted: held.has_bundle && has_grown,
-            owes_reply: held.owes_reply,
+            unanswered: std::mem::take(&mut held.unanswered),
         };
         let HeldDoubts { payments: earlier, news, .. } = std::mem::replace(held, now);
         watched.extend(&earlier);

@@ -63,7 +63,7 @@ impl Heard {
 impl World {
     pub(super) fn note_heard(&mut self, host: usize, peer: Peer, message: &Message) {
         use kestrel_light::Message::{FloodedReport, Query, Report};
-        self.hosts[host].doubts.note_message(message);
+        self.hosts[host].doubts.note_message(peer, message);
         let heard = &mut self.hosts[host].heard;
         if let Some(evidence) = evidence_in(message) {
             heard.runs.extend(evidence.runs.iter().cloned());
