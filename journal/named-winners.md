@@ -47,7 +47,7 @@ This change was not run by itself at full size.
 ## What stands in the way
 - **A name was expected to reject a payment on any phone that it reaches. It does not.** A phone far from a kiosk often holds only a confirmed payment, without its payer's chain.
   If the send is beyond the named place, the name flags the payer, and the phone must still be told which branch the send is on. That took 13 s more with the ration, and up to 53 s without.
-  The wallet could ask about such a send as soon as the name comes. That is not built.
+  The wallet could ask about such a send as soon as the name comes. That is written, has not been run, and is reverted ("Ask at once about a confirmed payment beyond a named winner").
 - **The uplink comes before the names.** The ledger must hold a rival to name its winner, so a slower uplink delays every name.
 - **Only a gateway that is linked to the ledger passes the rivals on ahead of a bundle.**
 
