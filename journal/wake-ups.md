@@ -53,6 +53,6 @@ A run that lasts longer counts more idle seconds, so those three figures are upp
 
 ## A burst of orders on a slow disk
 Recorded runs had shown a node silent for over 30 s on a loaded machine. With syncs of 0.6 s, none of 250 simultaneous orders was answered in 30 s.
-A batch ended after 10 ms, and each was followed by a flush with five syncs. A batch may now take as long as the last flush did. Whether that was the cause in those runs is not known.
+A batch ended after 10 ms, and each was followed by a flush with five syncs. While calls wait, a batch may now take as long as the last flush did. At first a flood of messages could lengthen it too, and so lengthen the next flush. Whether that was the cause in those runs is not known.
 
 **Tests.** `regressions/slow_hardware.py` has that burst, and a sync of 15 s that must end no link.

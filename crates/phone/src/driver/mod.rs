@@ -38,8 +38,8 @@ use crate::calls::pay::{minute_of, seconds_of};
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
-/// A batch ends after this long, so that a busy link cannot keep a client waiting. If the last flush took longer, so may the batch.
-/// Otherwise a slow disk would be synced again for every few calls of a burst.
+/// A batch ends after this long, so that a busy link cannot keep a client waiting. While calls wait, it may take as long as the
+/// last flush did. Otherwise a slow disk would be synced again for every few calls of a burst.
 const BATCH: Duration = Duration::from_millis(10);
 /// After this long with no witness, the client is told that its payment is not saved yet.
 const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
@@ -280,7 +280,7 @@ impl Driver {
             Woken::Timer => {}
         }
         let began = Stopwatch::start();
-        while began.elapsed() < BATCH.max(self.last_flush_took) {
+        while began.elapsed() < BATCH || !self.calls.is_empty() && began.elapsed() < self.last_flush_took {
             self.inbox.take().into_iter().for_each(|event| self.hear(event));
             let call = self.calls.try_recv().ok();
             if call.is_none() && !self.queue.has_one(self.uptime()) {
