@@ -38,6 +38,9 @@ One thing differs for a phone in a crowd. The full nodes that check its answer a
 Each piece of the mesh acted as if it were cut off, and sent lists of errands and advertisements. A fixed quiet time after every start broke eight tests of lone restarts in the prototype.
 So a device says on a new link how lately it has started. Once it knows of three different moments, or a neighbour says that it does, it holds those messages until no such link has come for 30 s.
 
+A full node with only one neighbour does not hold its advertisement. A walker that had just started, and met two phones that were switched on in turn, took them for a starting village and told them so.
+Each then stayed silent for 30 s, which was longer than the visit, so their merge waited five minutes.
+
 My first version held only a wallet's own errand, and passed on those of others. That halved the bytes and raised the messages from 16 to 21 a phone, since each late entry changed every list again.
 Lost chains are still passed on, because their owners count the time for answers. An owner's own count does not run while she holds her errand back.
 

@@ -52,6 +52,15 @@ fn they_do_not_wait_in_a_village_that_has_started_all_at_once() {
 }
 
 #[test]
+fn a_full_node_whose_only_neighbour_comes_from_such_a_village_advertises_without_waiting() {
+    let (mut mesh, _) = start_village(6);
+    mesh.cut_power(KIOSK);
+    mesh.join(KIOSK, HUB);
+    let counts = count(&mut mesh);
+    mesh.within(16, |_| counts[1].get() > 0);
+}
+
+#[test]
 fn a_neighbour_that_keeps_restarting_holds_them_back_for_five_minutes_at_most() {
     let (mut mesh, _) = start_village(6);
     let counts = count(&mut mesh);
