@@ -46,3 +46,25 @@ cores are busy. Two attacks on real processes take 350 s, so a cheaper light wal
 Below 16 cores the stages run in turn. A whole run on two cores would take hours, and has not been made. Twelve pairs of cores each ran a share
 of the tests for seven minutes, with a two-core machine's settings. In that time 806 Rust tests, 64 regression cases and 44 browser
 tests or suites ended, and none failed.
+
+## Aiming at ten minutes
+CI had grown to 926 s. Each stage now reports its processor time. This is 893f5d55 with the dependencies already built, on a machine whose host took 10 to 50% of its time, so only the last column means much.
+
+| Stage | Seconds | Processor, s |
+|---|---|---|
+| Build | 356 | 4,551 |
+| Rust tests, stopped with the two tests of a month still running | 1,034 | 7,272 |
+| Regression cases | 762 | 5,065 |
+| Browser | 603 | 1,288 |
+| Clippy and the other lints | 224 | 182 |
+
+That is 18,400 s, or **575 s of 32 cores with none idle**. So no order of the same work reaches ten minutes, and more cases at once would not help. The work itself must shrink.
+
+| Change | Gain |
+|---|---|
+| No examples and no debug information in CI's build | The three largest examples took about two minutes of a core each. Not timed apart. |
+| Hashes and addresses compare without `memcmp`, which had 15% of a month's test | 414 to 391 s of processor, in one run each on a busy machine. We had expected more. |
+| Not kept: `web` at optimisation level 1 | 393 to 360 s of a core |
+
+**Next.** `Device` is generic over its disk, so every crate and test program that uses one compiles all of it again. We estimate that at a third of the build. One erased disk type would end it,
+and touches every file of `device`, so it should go with the split of that crate. The tests of a month spend 44% of their time in `LightWallet::spread`, most of it ordering the same blocks again at each flush.
