@@ -42,6 +42,7 @@ A full node with only one neighbour does not hold its advertisement. A walker th
 Each then stayed silent for 30 s, which was longer than the visit, so their merge waited five minutes.
 
 My first version held only a wallet's own errand, and passed on those of others. That halved the bytes and raised the messages from 16 to 21 a phone, since each late entry changed every list again.
+The hold also broke a test in which a walker visits two phones that start in turn: each held its advertisement for longer than the visit. So a full node with only one neighbour does not hold it.
 Lost chains are still passed on, because their owners count the time for answers. An owner's own count does not run while she holds her errand back.
 
 ## Each change by itself
@@ -68,6 +69,8 @@ The p99 went from 13.6 to 14.8 s, since a stamp is slower than an empty road. Th
 
 **Holding queries lost.** It keeps back a head query and an idle watch to any lesser node while the village starts, for up to 60 s. Those are 93 of the 315 messages. Fewer phones waited twice (1,296 against 1,782), but no time was gained.
 It would also keep a village that really is cut off from paying for 30 s more, and a kiosk that left meanwhile would never have been asked. It is in the history, and reverted.
+
+[Three later seeds](mesh-in-the-product.md#real-processes) on 20 quiet cores took 36, 29 and 48 s at p99. Over half of the cores were idle and the busiest road was full, so on some maps the road is still the limit. I did not trace what filled it.
 
 ## The full size
 One run with 6,667 phones and `--valley` on 16 cores, seed 52817. The cold join took 110 s at p99, against 105 s before on 32 cores. **The power cut collapsed:** 6,284 phones still waited about 80 s after the last start.
