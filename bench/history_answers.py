@@ -29,6 +29,7 @@ def violations(court: Judge) -> Iterator[Violation]:
     yield from verdicts_are_known(court)
     yield from sales_wait_for_finality(court)
     yield from payees_are_checked(court)
+    yield from boats_deliver(court)
 
 
 def touched_by_forks(court: Judge) -> set[str]:
@@ -191,3 +192,37 @@ def orders_are_served(court: Judge) -> Iterator[Violation]:
             court.excused(22, "an order was given up behind a send that waits for a cheat's money")
         elif "ledger" in court.in_reach(last["node"], last["t"] - RECOVERY_S, last["t"]):
             yield court.told(22, "an order was given up, long after the last fault on its road", last)
+
+
+def boats_deliver(court: Judge) -> Iterator[Violation]:
+    """The disk that has read a file has every payment that its writer had shown as applied."""
+    for visit in court.events["boat"]:
+        if visit["code"] or not (writer := visit.get("brought")):
+            continue
+        shown = (s for s in court.sightings if (s.node, s.call["life"]) == (writer["node"], writer["life"]))
+        due = {s.id for s in shown if s.verdict == "applied" and s.call["t"] < writer["t0"]}
+        for dump in court.events["dump"]:
+            if (dump["node"], dump["disk"]) == (visit["node"], visit["disk"]) and dump["t0"] > visit["t"]:
+                for id in due - court.record.dumps[dump["file"]].keys():
+                    yield court.found(173, "a disk lacks a payment of a boat file", f"{dump['file']}: {id}")
+
+
+def reached(court: Judge) -> dict[str, int]:
+    """How often the run got to the states that few runs get to."""
+    statuses = defaultdict(list)
+    for call in court.answers("status"):
+        statuses[call["node"], call["life"]].append(call)
+    rejections = [s for s in court.sightings if s.final and s.verdict == "lost" and s.id in court.end]
+    early = {
+        (s.node, s.id)
+        for s in rejections
+        if court.nodes[s.node]["kind"] != "l"
+        for call in statuses[s.node, s.call["life"]]
+        if call["t0"] >= s.call["t"] and call["answer"]["checkpoint"] < court.decided_by(s.id)
+    }
+    return {
+        "rejections_before_their_checkpoints": len(early),
+        "dumps_with_names": sum(any(b.winners for b in dump.values()) for dump in court.record.dumps.values()),
+        "statuses_in_a_merge": sum(bool(call["answer"].get("merge")) for call in court.answers("status")),
+        "boat_files_read": sum(not visit["code"] and bool(visit.get("brought")) for visit in court.events["boat"]),
+    }
