@@ -140,30 +140,37 @@ async def merge(faults: Faults) -> None:
                 await asyncio.gather(faults.wait(50), *watchers)
 
 
+async def has_left(faults: Faults, payer: Device) -> bool:
+    """Whether the ledger gets her last saved payment within 10 s."""
+    for _ in range(20):
+        ids = [order.id for order in faults.load.signed_by(payer) if order.saved]
+        last = max(ids, key=lambda id: int(id.split(".")[1]))
+        if await faults.mesh.get(faults.mesh.ledger, f"payments/{last}"):
+            return True
+        await asyncio.sleep(0.5)
+    return False
+
+
 async def power_cut(faults: Faults) -> None:
     """All wallets beside a kiosk restart together. One has lost her disk, and her last payment has left by the road.
 
     Her neighbours never saw it, and its witness is cut off from her. The kiosk was away, and comes back with them.
+    The ledger has that payment, so she has no excuse for a fork. Two of these at once would give her one.
     """
     mesh, load = faults.mesh, faults.load
     kiosks = {node.village for node in mesh.honest if node.kind == "F"} - {node.village for node in mesh.gateways}
     ends = [(a, b) for link in mesh.road for a, b in (link, link[::-1]) if a.village in kiosks and a.kind == "l"]
-    if not ends:
+    if not ends or faults.power_turn.locked():
         return
     payer, witness = faults.rng.choice(ends)
     village = mesh.villages[payer.village]
     kiosk = next(node for node in village if node.kind == "F")
-    async with faults.disk_of(payer) as allowed:
+    async with faults.power_turn, faults.disk_of(payer) as allowed:
         with contextlib.ExitStack() as later:
             with mesh.cut([(node, it) for node in (payer, kiosk) for it in node.neighbours if it is not witness]):
-                order = await faults.saved(payer, witness)
-                for _ in range(20 if order else 0):
-                    if await mesh.get(mesh.ledger, f"payments/{order.id}"):
-                        later.enter_context(mesh.cut([(payer, witness)]))
-                        break
-                    await faults.wait(0.5)
-                else:
-                    allowed = False
+                order = await faults.saved(payer, witness) or await faults.saved(payer, witness)
+                later.enter_context(mesh.cut([(payer, witness)]))
+                allowed = allowed and order and await has_left(faults, payer)
                 crowd = [node for node in village if not node.busy and (node is not kiosk or faults.rng.random() < 0.5)]
                 how = faults.rng.choice(("old", "old", "empty")) if allowed and payer in crowd else "kill"
                 faults.note(f"power-cut-{how}", *crowd)
