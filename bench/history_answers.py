@@ -49,7 +49,7 @@ def balances_existed(court: Judge) -> Iterator[Violation]:
         money = answer if call["path"].startswith("accounts/") else answer.get("money")
         if not money or account in touched:
             continue
-        if money.get("lost") or money.get("owed"):
+        if money.get("lost") or money.get("may_have_lost") or money.get("owed"):
             yield court.told(49, "a loss or a debt with no fork behind it", call, money)
         if money["shown"] in {step.most for step in court.chain[account]}:
             continue
