@@ -490,3 +490,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The wrong answers that remained, and the tests that had got weaker](remaining-wrong-answers.md) |
 | | [A crowd's head queries end at the nearest certified node](stamped-heads.md) |
 | | [Where a catchment's time goes](catchment-time.md) |
+| | [The promises with named winners, stamps and boats](promise-check-17.md) |
