@@ -92,3 +92,41 @@ On virtual time, where processors cost nothing, 40 wallets slow a bundle by unde
 - A wallet whose watch waits on the route sends no check of its own under overload. That is now only one that has no shortcut.
 - Floods are not rationed. A check that has waited two to four minutes is flooded.
 - Only a direct link between full nodes counts as a bridge, and the transport `mesh` applies no ration.
+
+## With named winners, an uploading gateway and the ration
+893f5d55, on the same trace and the same kind of machine, one run of each. The run with phones was ended at 660 s. 239 of its wallets were not restored in time, and only relayed.
+**Its answers were not checked,** since the machine had to go back first, and neither run's dump went through `rule.py`.
+
+| Phase | Limit | No phones | 3,000 phones: 50%, 90%, last |
+|---|---|---|---|
+| The far node knows of every fork | 8 | 13 | 13 |
+| It has proved every flip | 25 | 25 | 25 |
+| A cheated phone flags the cheat | 15 | | 31, 46, 62 |
+| It shows the rejection | 32 | | 34, 468, 507 |
+| The gateway holds the valley's blocks | 344 | 390 | 457 |
+| **The two nodes agree** | **488** | **563** | **Not by 660.** The bundle was in, and counting had begun: about 680 s, or 1.21 times (*calculated*). |
+| The valley is final | 690 | 764 | Not by 660 |
+| The healthy gateway is behind, at most | 5 | 6 | 5 |
+
+| Single requests, with 3,000 phones | Count | Typical | Slowest 1% |
+|---|---|---|---|
+| A sale in the healthy valley is final | 310 | 4.5 | 12.5 |
+| A stall in the merging valley has an answer | 1,059 | 506 | 525 had none by the end, and 363 were first told Risky. |
+
+| Percent of the time up to agreement, or to the end | Computing | On disk | Sending | Only receiving | Links idle |
+|---|---|---|---|---|---|
+| No phones: gateway | 22 | 0 | 77 | 0 | 1 |
+| far node | 14 | 0 | 62 | 22 | 1 |
+| ledger | 48 | 0 | 4 | 48 | 0 |
+| 3,000 phones: gateway | 18 | 0 | 82 | 0 | 0 |
+| far node | 34 | 0 | 46 | 19 | 0 |
+| ledger | 18 | 0 | 7 | 74 | 1 |
+| an average wallet | 0.4 | not measured | 6.8 | | waits for the far node |
+
+**Why the last were last.** The machine was 47% idle, so this time it was not the limit.
+- Towards the far node the bridge carried 12.4 MB until the bundle was in, against 10.6 MB at 8cb6c1ae with no phones. The ration's 2 KB/s would explain 1.2 MB of that.
+  So the ration alone is about 11%, and expedited blocks, floods and the far node's own stand-in, none of which it covers, take the time past 1.15.
+- The far node heard 35 MB of queries, or 53 KB/s. That is about half of what the six roads into its village carry, so I guess that the nearest roads are now full. It is not measured.
+- The last phones to show a rejection were 16 to 20 links away, in the villages. They had flagged the cheat within a minute. The line of 30, which shares no road, had none among the last five.
+- **Sales in the merging valley do not go on.** The checks of 1.75 sales a second need about all of the ration (*calculated*), and they share those roads with the watches. Which of the two holds them up is not known.
+  That is the next thing to find. On virtual time, with 40 wallets, a check passes in 10 s.

@@ -85,6 +85,8 @@ The uplink delivers 9.24 KB/s of messages. These are calculated from that run's 
 So the gateway was at 1.09 times the floor, and the far node at 1.21. The aim of 750 s leaves 25 s for other traffic, and was set when the floor was 670 s.
 
 ### Pacing
+A [later run at full size](merge-with-phones.md#with-named-winners-an-uploading-gateway-and-the-ration) had it. With 3,000 phones the gateway was at most 5 s behind, and sales were final in 12.5 s at p99. With none the valley was final in 764 s.
+
 The ledger anchored a slice of 630,000 blocks in 12 s, and its heads took 20 s of the downlink. So the gateway fell up to 18 checkpoints behind, and we infer that those were the slowest sales. We had guessed that the two rates would about match.
 While over four such checkpoints are on their way to a gateway, the ledger now signs one a second, which takes two thirds of the link. A directed test on virtual time shows the gateway at most 8 checkpoints behind, and over 16 without it.
 That run did not have this change. A gateway that acknowledges slowly on purpose can so hold a backlog to 20,000 blocks a second, from about 50,000.
