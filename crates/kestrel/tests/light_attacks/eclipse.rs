@@ -260,7 +260,8 @@ fn shadow_a_false_route_that_keeps_being_withdrawn_does_not_keep_finality_from_a
     });
 }
 
-/// The cheat is her only link. He draws her route, and passes on the ledger's heartbeats. He stops relaying her queries.
+/// The cheat is her only link. He draws her route, and passes on the ledger's heartbeats. He stops relaying her queries,
+/// and the reports on any that is still open.
 #[test]
 fn a_balance_whose_answers_are_kept_back_is_called_stale_and_names_its_checkpoint() {
     let cluster = cluster();
@@ -275,7 +276,9 @@ fn a_balance_whose_answers_are_kept_back_is_called_stale_and_names_its_checkpoin
         while let Some(heartbeat) = link.take(heartbeat) {
             wire.send(heartbeat);
         }
-        relay_if(&mut wire, &mut link, |_| passes_queries);
+        if passes_queries {
+            relay(&mut wire, &mut link);
+        }
         stall.get("wallet").1["money"].take()
     };
     eventually("she has a current balance", || money(true)["stale"] == false);
