@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 
 use super::cheating::Untainted;
-use super::record::{Block, DUMP, Dump, Record};
+use super::record::{Block, DUMP, Dump, Record, named_winners};
 use super::{Findings, Promise, light, rule};
 use crate::history::Event;
 
@@ -78,10 +78,15 @@ fn fits_the_ledger(record: &Record, file: &str, dump: &Dump, last_of: &[&str], f
         }
         _ => None,
     });
+    for winner in named_winners(dump) {
+        let is_anchored = record.ledger.get(winner).is_some_and(|block| block.anchored.is_some());
+        findings.require(is_anchored, Promise::Settlement, || format!("{file} goes by a false named winner, {winner}"));
+    }
     let last_number = dump.values().filter_map(|block| block.anchored).max().unwrap_or(0);
     let last_shared = last_number.saturating_sub(unshared.unwrap_or(0.0).ceil() as u64);
     for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()) {
-        let last = record.ledger.get(&block.id);
+        // The ledger has anchored what it named, so its own rows name nothing.
+        let (block, last) = (&Block { winners: None, ..block.clone() }, record.ledger.get(&block.id));
         if let Some(last) = last
             && block.anchored > Some(last_shared)
             && last.anchored > Some(last_shared)

@@ -45,6 +45,14 @@ pub(crate) struct Block {
     pub face: Option<u64>,
     #[serde(default)]
     pub name: Option<String>,
+    /// The named winners that bear on it and are not anchored here yet, with spaces between their ids.
+    #[serde(default)]
+    pub winners: Option<String>,
+}
+
+/// The ids that a dump gives as named by the ledger.
+pub(crate) fn named_winners(dump: &Dump) -> impl Iterator<Item = &str> {
+    dump.values().flat_map(|block| &block.winners).flat_map(|ids| ids.split_whitespace())
 }
 
 /// All that the rule says of a block.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{Block, Dump, Kind, Outcome, place};
+use super::record::{Block, Dump, Kind, Outcome, named_winners, place};
 use super::{Findings, Promise};
 use crate::history::Verdict;
 
@@ -70,8 +70,9 @@ pub(super) fn decide(dump: &Dump) -> Outcomes<'_> {
 
 /// Step 1: the winners, and the outcome of every loser, held or only named.
 fn compete(dump: &Dump) -> (BTreeMap<&str, &Block>, Outcomes<'_>) {
-    let anchored = dump.values().filter(|block| block.anchored.is_some());
-    let anchors: BTreeMap<_, _> = anchored.map(|block| (place(&block.id), &block.id)).collect();
+    let anchored = dump.values().filter(|block| block.anchored.is_some()).map(|block| block.id.as_str());
+    // A named winner kills its rivals as an anchor does.
+    let anchors: BTreeMap<_, _> = named_winners(dump).chain(anchored).map(|id| (place(id), id)).collect();
     let named = dump.values().flat_map(|block| [&block.id].into_iter().chain(&block.prev).chain(&block.source));
     let dead = named.filter(|id| anchors.get(place(id)).is_some_and(|anchor| anchor != id));
     let mut losers: Outcomes = dead.map(|id| (id.as_str(), DEAD)).collect();

@@ -4,7 +4,7 @@ use super::record::Record;
 use super::{Findings, Promise, check};
 
 const HEAD: &str =
-    "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name\n";
+    "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name,winners\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\
@@ -273,6 +273,20 @@ fn follows_the_rule(rows: &[&str]) -> bool {
     let rows = rows.join("\n") + "\n";
     let found = judge(&[("a.csv", AFTER, rows.leak())]).breaches;
     !found.iter().any(|(_, evidence)| evidence.contains("the rule says"))
+}
+
+#[test]
+fn a_named_winner_makes_its_rival_final_and_must_be_the_ledgers() {
+    let loser = "C.2.a,C,2,C.1.a,send,B,100,,,lost,1,0,,,,,C.2.f";
+    assert!(follows_the_rule(&[loser]));
+    assert!(!follows_the_rule(&["C.2.a,C,2,C.1.a,send,B,100,,,lost,1,0"]));
+    assert!(!follows_the_rule(&["C.2.a,C,2,C.1.a,send,B,100,,,applied,0,100,,,,,C.2.f"]));
+    let is_unsettled = |row: &str| {
+        let found = judge(&[("a.csv", AFTER, format!("{row}\n").leak())]).breaches;
+        found.iter().any(|(promise, _)| *promise == Promise::Settlement)
+    };
+    assert!(!is_unsettled(loser));
+    assert!(is_unsettled(&loser.replace("C.2.f", "C.2.b")));
 }
 
 #[test]
