@@ -68,3 +68,5 @@ That is 18,400 s, or **575 s of 32 cores with none idle**. So no order of the sa
 
 **Next.** `Device` is generic over its disk, so every crate and test program that uses one compiles all of it again. We estimate that at a third of the build. One erased disk type would end it,
 and touches every file of `device`, so it should go with the split of that crate. The tests of a month spend 44% of their time in `LightWallet::spread`, most of it ordering the same blocks again at each flush.
+
+A later run, of b434a394 with the dependencies built and a steadier host, took 912 s and 16,200 s of processor. The tests of a month took 643 s each.
