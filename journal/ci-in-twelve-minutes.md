@@ -58,7 +58,7 @@ CI had grown to 926 s. Each stage now reports its processor time. This is 893f5d
 | Browser | 603 | 1,288 |
 | Clippy and the other lints | 224 | 182 |
 
-That is 18,400 s, or **575 s of 32 cores with none idle**. So no order of the same work reaches ten minutes, and more cases at once would not help. The work itself must shrink.
+That is 18,400 s, or **575 s of 32 cores with none idle**. So a better order can hardly reach ten minutes, and the work itself must shrink.
 
 | Change | Gain |
 |---|---|
@@ -70,3 +70,4 @@ That is 18,400 s, or **575 s of 32 cores with none idle**. So no order of the sa
 and touches every file of `device`, so it should go with the split of that crate. The tests of a month spend 44% of their time in `LightWallet::spread`, most of it ordering the same blocks again at each flush.
 
 A later run, of b434a394 with the dependencies built and a steadier host, took 912 s and 16,200 s of processor. The tests of a month took 643 s each.
+In another, three quarters of the cores were idle while the last quarter of the regression cases ran, so running more of those at once is worth trying.
