@@ -22,6 +22,6 @@ owner=()
 as_owner() { ${owner[@]+"${owner[@]}"} "$@"; }
 
 # owned_folder NAME: makes a new temporary folder that the servers can write in.
-owned_folder() { as_owner mktemp -d "/tmp/$1.XXXXXX"; }
+owned_folder() { as_owner mktemp -d "${KESTREL_POSTGRES_TMP:-/tmp}/$1.XXXXXX"; }
 
 random_word() { od -An -N12 -tx1 /dev/urandom | tr -d ' \n'; }
