@@ -2,7 +2,7 @@
 
 Each case below breaks a promise. For the first four there are two runs that the deciding device cannot tell apart, and that need
 opposite answers, so no change to that device can be right in both. The tests are in `crates/device/tests/light/no_cure.rs`, and are
-expected to fail. The fork after a restore from an old disk has [its own entry](README.md#bugs), under B3.
+expected to fail. The fork after a restore from an old disk has [its own entry](index-of-bugs.md), under B3.
 
 | Case | One run | The other run | What limits the harm |
 |---|---|---|---|

@@ -126,7 +126,7 @@ fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
     spend_twice_behind_two_gateways(0);
 }
 
-/// See docs/known-issues.md.
+/// See docs/limits.md.
 #[test]
 #[should_panic(expected = "the half that loses is accepted")]
 fn nor_do_they_if_the_ledger_signs_nothing_for_over_a_minute() {

@@ -414,7 +414,7 @@ fn two_killed_starts_in_a_row_do_not_give_up_an_honest_merge() {
     assert_eq!([0, 1, 2].map(finishes_merge_after), [true; 3]);
 }
 
-/// B22 in docs/known-issues.md.
+/// B22 in docs/limits.md.
 #[test]
 #[should_panic(expected = "it was given up")]
 fn three_killed_starts_in_a_row_do_not_give_up_an_honest_merge() {

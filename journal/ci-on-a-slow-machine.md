@@ -1,0 +1,26 @@
+# CI on a slow machine
+
+## The problem
+`.ci/run` passed on 2d5b6d53, and then failed on the same commit and machine. Six Rust tests, one regression case and six browser tests failed, all on real processes, and the run took 1,360 s.
+
+| Evidence from the failed run | In a run that passed |
+|---|---|
+| The folders were on a throttled disk, which was nine tenths full and had just taken the build. | They were in memory. |
+| A notary took 2 s to start, and a payment among 11 processes was saved after 8.9 s at the median. | |
+| 48 tests, 48 cases and 9 browsers ran at once, whatever each of them needed. | The same |
+| The two tests of a month took 1,080 s at a low priority, and are stopped at 1,200 s. | 643 s |
+
+Just afterwards, 32 busy loops lost 41% of their time to the host, and 12 lost 14%. So the machine's 32 cores gave about 19.
+We did not separate the disk's share from the processors'. One of the tests, `treadmill`, had failed with its folders in memory too.
+
+## The change
+No test's limits, timing, workload or seed changed.
+
+- **Folders are in memory,** if `/dev/shm` has room. The tests of lost writes and slow disks simulate those (`regressions/rigs/slow_sync.c`, `die_at_sync.c` and the simulation's disks), and a killed process loses the same on either.
+  What this gives up is the chance delay of a real sync, and any fault that only a real file system shows. `./test` and the benchmarks still use the disk.
+- **A test on real processes starts only when the machine has room** (`.ci/when-idle`). A fixed number at a time was too many at the start, where the heaviest are, and too few at the end.
+- The build is flushed to the disk before any test starts, and the two tests of a month keep their cores.
+
+## Not done
+- Running the stages in turn would cost about ten minutes more (calculated).
+- A profile of the month's test is flat: offers take 38%, spread over ordering, proofs and maps. No small change would shorten it much.
