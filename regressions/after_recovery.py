@@ -183,13 +183,13 @@ def same_file_pays_a_duplicate_after_lost_books(binary: Path, trigger: bool) -> 
 
 
 @case
-def so_does_it_if_it_is_paid_before_that_list_too(binary: Path, trigger: bool) -> tuple[bool, str]:
+def file_that_was_also_paid_from_empty_books_pays_a_duplicate(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, but the file is also paid from the empty books."""
     return pay_again_after_one_list(binary, trigger, is_paid_list=False, pays_before=True)
 
 
 @case
-def so_does_it_after_only_the_paid_accounts_list(binary: Path, trigger: bool) -> tuple[bool, str]:
+def same_file_pays_a_duplicate_after_only_the_paid_accounts_list(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The books are lost, and only the paid account's list comes again."""
     return pay_again_after_one_list(binary, trigger, is_paid_list=True, pays_before=True)
 

@@ -142,7 +142,7 @@ def busy_stall_drops_the_note_that_it_signs_for(binary, trigger):
 
 
 @case
-def so_does_a_busy_full_stall(binary, trigger):
+def busy_full_stall_drops_the_note_that_it_signs_for(binary, trigger):
     """The same, on a full node."""
     return stall_with_a_full_note_book(binary, trigger, "fs")
 

@@ -268,7 +268,7 @@ def excluded_household_is_paid_through_its_closed_account(binary: Path, trigger:
 
 
 @case
-def so_is_a_doubtful_one(binary: Path, trigger: bool) -> tuple[bool, str]:
+def doubtful_household_is_paid_through_its_closed_account(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, and nobody has decided yet."""
     return pay_replaced_duplicate(binary, trigger, is_excluded=False)
 

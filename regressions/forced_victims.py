@@ -66,7 +66,9 @@ def repaying_a_victim_gets_her_honest_send_forced(binary: Path, trigger: bool) -
 
 
 @case
-def so_does_repaying_one_who_has_lost_her_block_log(binary: Path, trigger: bool) -> tuple[bool, str]:
+def repaying_a_victim_who_has_lost_her_block_log_gets_her_honest_send_forced(
+    binary: Path, trigger: bool
+) -> tuple[bool, str]:
     return force_a_victim(binary, is_repaid=trigger, is_damaged=True)
 
 

@@ -65,7 +65,7 @@ def one_truthful_yes_and_late_tags_pay_three_times(binary: Path, trigger: bool) 
 
 
 @case
-def so_do_they_on_a_full_node(binary: Path, trigger: bool) -> tuple[bool, str]:
+def one_truthful_yes_and_late_tags_pay_a_full_node_three_times(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same between full nodes."""
     return say_yes_once(binary, trigger, "fs fx")
 
@@ -135,7 +135,7 @@ def second_half_discharges_the_first(binary: Path, trigger: bool) -> tuple[bool,
 
 
 @case
-def so_does_it_on_a_full_node(binary: Path, trigger: bool) -> tuple[bool, str]:
+def second_half_discharges_the_first_on_a_full_node(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same between full nodes."""
     return pay_in_halves(binary, trigger, "fs fx")
 
@@ -173,7 +173,7 @@ def restart_ends_the_wait_for_finality(binary: Path, trigger: bool) -> tuple[boo
 
 
 @case
-def so_does_it_on_a_light_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+def restart_ends_a_light_stalls_wait_for_finality(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same on a light wallet."""
     return restart_in_the_wait(binary, trigger, "s")
 

@@ -53,7 +53,7 @@ def truthful_yes_pays_two_purchases_three_times(binary: Path, trigger: bool) -> 
 
 
 @case
-def so_does_a_truthful_yes_on_a_light_wallet(binary: Path, trigger: bool) -> tuple[bool, str]:
+def truthful_yes_on_a_light_wallet_pays_two_purchases_three_times(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same between light wallets."""
     return say_yes(binary, "s x", trigger)
 

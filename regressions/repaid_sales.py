@@ -60,7 +60,7 @@ def till_accepts_a_flagged_payers_provisional_repayment(binary: Path, trigger: b
 
 
 @case
-def so_does_a_full_stalls_till(binary: Path, trigger: bool) -> tuple[bool, str]:
+def full_stalls_till_accepts_a_flagged_payers_provisional_repayment(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, on a full node."""
     return sale_with_a_repaid_part(binary, trigger, "fs")
 
@@ -103,7 +103,7 @@ def withheld_repayment_frees_the_limit(binary: Path, trigger: bool) -> tuple[boo
 
 
 @case
-def so_it_does_on_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+def withheld_repayment_frees_a_full_stalls_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, on a full node."""
     return limit_after_a_repayment(binary, trigger, "fs")
 
@@ -125,7 +125,7 @@ def guarded_sale_does_not_count_against_the_limit(binary: Path, trigger: bool) -
 
 
 @case
-def nor_does_it_count_on_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+def guarded_sale_does_not_count_against_a_full_stalls_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, on a full node."""
     return limit_on_an_old_disk(binary, trigger, "fs")
 

@@ -91,7 +91,7 @@ def retried_part_flags_an_honest_payer(binary: Path, trigger: bool) -> tuple[boo
 
 
 @case
-def so_does_a_full_stall_flag_her(binary: Path, trigger: bool) -> tuple[bool, str]:
+def retried_part_flags_an_honest_payer_at_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
     """The same, on a full node."""
     return retried_part(binary, trigger, "fs")
 

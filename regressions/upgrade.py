@@ -261,7 +261,7 @@ def reinstated_loss_counts_after_it_is_repaid(binary, trigger):
 
 
 @case
-def so_does_a_full_stalls(binary, trigger):
+def full_stalls_reinstated_loss_counts_after_it_is_repaid(binary, trigger):
     """The same on a full node."""
     return reinstate_loss(binary, trigger, is_light=False)
 

@@ -64,7 +64,7 @@ fn no_backup_replaces_one_that_has_more() {
 }
 
 #[test]
-fn nor_one_that_has_a_kiosks_second_record_of_an_account() {
+fn no_backup_replaces_one_that_has_a_kiosks_second_record_of_an_account() {
     for (name, bank) in [("Amal", "222"), ("Amal Said", "111")] {
         let report = |node: &Node, name: &str, bank: &str| {
             let details = Details { name: name.into(), bank: bank.into(), ..Details::default() };

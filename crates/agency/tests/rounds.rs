@@ -308,7 +308,7 @@ fn a_loser_is_not_signed_again_if_the_winning_branch_has_paid_another_of_the_hou
 }
 
 #[test]
-fn nor_if_it_has_paid_the_households_duplicate() {
+fn a_loser_is_not_signed_again_if_the_winning_branch_has_paid_the_households_duplicate() {
     for (original, duplicate, repeated) in [(1, 2, &[][..]), (2, 1, &[]), (1, 3, &[50])] {
         let mut agency = Agency::new();
         let [original, duplicate] = [original, duplicate].map(|account: usize| agency.town.heads[account].account);
@@ -366,7 +366,7 @@ fn a_row_for_the_heir_of_a_paid_account_is_held_back_until_it_is_confirmed() {
 }
 
 #[test]
-fn so_is_one_for_an_heir_whose_closing_is_only_ordered() {
+fn a_row_for_an_heir_whose_closing_is_only_ordered_is_held_back() {
     let (mut agency, held) = (Agency::new(), Fault::PaidOtherAccount(50));
     agency.ordered = vec![(1, 2)];
     assert_eq!(agency.check("May", "{1},50,a {2},50,a", "").0, run(&[3], &[], &[(2, Fault::HeirListed(3))]));
@@ -377,7 +377,7 @@ fn so_is_one_for_an_heir_whose_closing_is_only_ordered() {
 }
 
 #[test]
-fn so_it_stays_though_the_heir_is_to_be_closed_to_the_agency() {
+fn an_heirs_row_stays_held_back_though_the_heir_is_to_be_closed_to_the_agency() {
     let mut agency = Agency::new();
     agency.pay("{1},50,a", "");
     agency.close(1, 2);
@@ -423,7 +423,7 @@ fn the_heir_of_an_account_that_an_earlier_version_paid_is_held_back() {
 }
 
 #[test]
-fn so_is_its_twin() {
+fn the_twin_of_an_account_that_an_earlier_version_paid_is_held_back() {
     let mut agency = Agency::new();
     agency.pay_unnamed("May", 1, 50, "a");
     agency.twins.insert(agency.town.heads[2].account, vec![agency.town.heads[1].account]);

@@ -84,7 +84,7 @@ impl Node {
 }
 
 #[test]
-fn it_proves_at_its_newest_root_however_many_checkpoints_follow_and_after_a_power_cut() {
+fn a_node_proves_at_its_newest_root_however_many_checkpoints_follow_and_after_a_power_cut() {
     let mut node = Node::new();
     assert_eq!(node.run(None), None);
     node.receive(node.last_root());

@@ -748,7 +748,7 @@ fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_
 
 /// Her wallet log ends in a block that she has signed, in this run or before it.
 #[test]
-fn nor_does_one_who_has_paid_before() {
+fn a_victim_who_has_paid_before_does_not_lose_the_forged_amount() {
     for (kinds, restarts) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
         println!("{kinds}, she restarts: {restarts}");
         let mut mesh = Mesh::new(kinds);
@@ -1431,6 +1431,6 @@ fn a_node_whose_lattice_has_yet_to_follow_a_new_key_does_not_hang_up_on_its_chec
 /// B30. Both messages go in one lane, so only a simulated link can lose the first or let the second overtake it.
 #[test]
 #[should_panic(expected = "it looks forged")]
-fn nor_does_a_node_whose_link_has_lost_the_handover() {
+fn a_node_whose_link_has_lost_the_handover_does_not_hang_up_on_the_new_keys_checkpoints() {
     assert!(!hangs_up_on_the_new_keys_checkpoint(true), "it looks forged");
 }

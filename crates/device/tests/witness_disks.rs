@@ -164,7 +164,7 @@ fn a_payment_is_called_saved_only_once_a_full_disk_has_room_to_record_that() {
 
 /// The payee's claim shows the history that the payment is on two disks.
 #[test]
-fn nor_does_the_history_call_it_saved_before_that() {
+fn the_history_calls_a_payment_saved_only_once_a_full_disk_has_room_to_record_that() {
     for (kinds, has_ledger) in [("LGFF", false), ("LGFl", false), ("LGlF", false), ("LGFF", true), ("LGlF", true)] {
         let mut mesh = Mesh::new(kinds);
         mesh.join(PAYER, WITNESS);

@@ -434,7 +434,7 @@ fn a_backup_whose_last_entry_has_rotted_is_not_replaced_by_less() {
 }
 
 #[test]
-fn nor_is_one_whose_last_page_has_rotted() {
+fn a_backup_whose_last_page_has_rotted_is_not_replaced_by_less() {
     let mut economy = Economy::new(1);
     let (mut source, saved) = (in_memory(&economy.fixture.network), tempfile::tempdir().unwrap());
     settle(&mut economy, &mut source);

@@ -138,7 +138,7 @@ fn a_ledger_that_is_rebuilt_from_its_database_or_a_backup_has_each_last_signatur
 
 /// A bundle proves its heads by aggregates, and they are anchored in many entries.
 #[test]
-fn it_has_those_that_are_aggregates_too_and_the_database_has_each_once() {
+fn a_rebuilt_ledger_has_aggregate_signatures_too_and_the_database_has_each_once() {
     let (fixture, dir) = (Fixture::new(1), tempfile::tempdir().unwrap());
     kestrel_ledger::create(dir.path(), &fixture.network).unwrap();
     let (mut process, mut database) = (Process::new(&fixture), Sqlite::in_folder(dir.path()).unwrap());

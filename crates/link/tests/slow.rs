@@ -34,7 +34,7 @@ fn a_link_of_300_bytes_a_second_starts_with_no_datagram_sent_twice() {
 }
 
 #[test]
-fn it_starts_under_heavy_loss_too_and_stays_up() {
+fn a_link_of_300_bytes_a_second_starts_under_heavy_loss_and_stays_up() {
     for seed in 0..20 {
         let (mut rig, seconds, _) = exchange(Profile { loss: 0.2, queue: 10.0, ..LORA }, seed);
         assert!(seconds < 150.0, "{seconds:.0} s for seed {seed}");

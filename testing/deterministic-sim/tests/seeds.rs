@@ -226,7 +226,7 @@ fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
     replay(715630);
 }
 
-/// Directed: `so_does_a_wiped_wallet_that_still_lacks…` in `device/tests/light/ledger_key.rs`.
+/// Directed: `a_wiped_wallet_that_still_lacks_her_earlier_blocks_remembers…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_wiped_wallet_does_not_sign_over_a_block_that_a_light_neighbour_has_shown_it() {
     replay(9942037);

@@ -122,7 +122,7 @@ fn the_audits_warn_only_of_what_a_short_retirement_has_moved() {
 /// A voided send may be on no disk, so an invented one looks the same. See journal/voided-cash-outs.md.
 #[test]
 #[should_panic(expected = "the audit only warns")]
-fn nor_does_it_excuse_the_retirement_of_an_invented_claim() {
+fn the_audit_does_not_excuse_the_retirement_of_an_invented_claim() {
     let mut town = town_with_rival(0, 30);
     let send = BlockId { seq: 9, ..town.heads[2] };
     town.sign(0, Body::Receive { source: send });

@@ -189,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_it_take_a_later_grant() {
+    fn an_earlier_versions_order_to_close_takes_no_later_grant() {
         let mut town = Town::new(&[0]);
         let (network, key, account) = (town.fixture.network.clone(), town.keys[0].clone(), town.heads[1].account);
         let grant = |town: &mut Town| {

@@ -579,7 +579,7 @@ fn burst_that_the_road_drops() -> (Mesh, BlockId) {
 }
 
 #[test]
-fn nor_is_one_accepted_whose_payer_has_died() {
+fn a_long_run_that_never_reaches_the_gateway_is_not_accepted_after_its_payer_has_died() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.within(150, |mesh| {
         let seen = (mesh.check(STALL, &last), advice(mesh, &last));
@@ -616,13 +616,13 @@ fn is_unanswered(mesh: &mut Mesh, send: &BlockId) -> bool {
 
 /// The stall is their witness, so she delivers them as soon as the payer's link is down.
 #[test]
-fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
+fn the_last_of_a_dead_payer_s_1500_payments_to_one_stall_is_never_risky() {
     assert_eq!(seconds_risky(pay_in_a_burst_and_die(1500, &[])), 0);
 }
 
 /// She asks about 64 payments a round trip, and must ask about each three times to see that its payer has stalled.
 #[test]
-fn nor_is_the_last_of_1500_from_a_payer_who_stays_linked_and_delivers_none() {
+fn the_last_of_1500_payments_from_a_linked_payer_who_delivers_none_is_never_risky() {
     let seconds = seconds_risky(pay_in_a_burst_and_hang(1500));
     assert!(seconds == 0, "an honest payment was risky for {seconds} s");
 }
@@ -720,12 +720,12 @@ fn a_newer_leaf_of_the_payer_s_does_not_undo_a_gateway_s_word_that_it_lacks_the_
 }
 
 #[test]
-fn nor_does_it_undo_the_word_of_a_node_that_was_cut_off() {
+fn a_newer_leaf_does_not_undo_the_word_of_a_node_that_was_cut_off() {
     assert_eq!(check_after_a_newer_leaf(false, false), Check::Delayed);
 }
 
 #[test]
-fn nor_does_a_restart_after_that_leaf() {
+fn a_restart_after_a_newer_leaf_does_not_undo_a_node_s_word() {
     assert!(check_after_a_newer_leaf(false, true) == Check::Delayed, "the node's word was forgotten");
 }
 
@@ -739,7 +739,7 @@ fn restart_from_compacted_log(mesh: &mut Mesh) {
 }
 
 #[test]
-fn nor_does_a_restart_from_a_compacted_log() {
+fn a_restart_from_a_compacted_log_does_not_undo_a_node_s_word() {
     let (mut mesh, send) = stall_with_a_newer_leaf(false);
     for _ in 0..2 {
         restart_from_compacted_log(&mut mesh);

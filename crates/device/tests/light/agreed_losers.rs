@@ -79,7 +79,7 @@ fn a_light_stall_cannot_get_a_known_loser_anchored_as_the_uplink_returns() {
 
 /// The gateway has got a still lower rival in a bundle, so its only signature is a thousand blocks on.
 #[test]
-fn nor_can_it_if_the_winner_is_too_long_to_go_first() {
+fn a_known_loser_is_not_anchored_though_its_winner_is_too_long_to_go_first() {
     assert_so_after("LGlll", |mesh, winner| {
         let (network, key) = (mesh.town.fixture.network.clone(), mesh.town.keys[CHEAT].clone());
         let lattice = mesh[GATEWAY].lattice();

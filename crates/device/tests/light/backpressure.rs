@@ -84,7 +84,7 @@ fn a_crowd_with_empty_disks_joins_behind_a_narrow_road() {
 
 #[test]
 #[should_panic(expected = "within 295 s")]
-fn so_does_it_if_its_leaves_alone_take_most_of_the_time() {
+fn a_crowd_joins_behind_a_road_that_its_leaves_alone_nearly_fill() {
     restart_behind_narrow_road(100, 2 * ROAD_SHARE, Mesh::lose_disk);
 }
 

@@ -155,7 +155,7 @@ fn a_stall_that_is_behind_does_not_accept_spent_money_while_its_gateway_restarts
 }
 
 #[test]
-fn nor_does_it_after_a_restart() {
+fn a_stall_that_is_behind_accepts_no_spent_money_after_its_own_restart() {
     let mut mesh = village_with_backlog('F', spend_all);
     let send = mesh.pay(PAYER, NODE, 49);
     mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
@@ -165,7 +165,7 @@ fn nor_does_it_after_a_restart() {
 }
 
 #[test]
-fn nor_does_one_that_lacks_one_checkpoint_of_a_neighbour_s() {
+fn a_stall_that_lacks_one_checkpoint_of_a_neighbour_s_accepts_no_spent_money() {
     let mut mesh = village('F', spend_all);
     meet_without_blocks(&mut mesh);
     let send = mesh.pay(PAYER, NODE, 49);
@@ -174,7 +174,7 @@ fn nor_does_one_that_lacks_one_checkpoint_of_a_neighbour_s() {
 }
 
 #[test]
-fn nor_does_one_that_has_been_paused_for_the_length_of_that_wait() {
+fn a_stall_that_is_behind_accepts_no_spent_money_after_a_pause_as_long_as_its_wait() {
     let mut mesh = village('F', spend_all);
     meet_without_blocks(&mut mesh);
     mesh.wait(15);
@@ -187,7 +187,7 @@ fn nor_does_one_that_has_been_paused_for_the_length_of_that_wait() {
 }
 
 #[test]
-fn nor_does_a_pause_that_ends_its_links_end_the_wait_of_a_payment() {
+fn a_pause_that_ends_a_stall_s_links_does_not_end_the_wait_of_a_payment() {
     for is_downloading in [true, false] {
         println!("downloading: {is_downloading}");
         let mut mesh = if is_downloading { village_with_backlog('F', spend_all) } else { village('F', spend_all) };
@@ -209,7 +209,7 @@ fn nor_does_a_pause_that_ends_its_links_end_the_wait_of_a_payment() {
 }
 
 #[test]
-fn nor_does_one_whose_backlog_has_no_checkpoint() {
+fn a_stall_whose_backlog_has_no_checkpoint_accepts_no_spent_money() {
     let mut mesh = village_with_unanchored_backlog();
     begin_download(&mut mesh);
     let send = mesh.pay(PAYER, NODE, 49);
@@ -275,7 +275,7 @@ fn a_dispute_ends_with_its_blocks_though_their_bundle_is_still_awaited() {
 }
 
 #[test]
-fn nor_does_a_kiosk_s_restart_end_one_for_a_light_stall() {
+fn a_kiosk_s_restart_ends_no_dispute_for_a_light_stall() {
     let mut mesh = village_with_backlog('G', spend_all);
     let send = mesh.pay(PAYER, LIGHT_STALL, 49);
     mesh.wait(10);
@@ -377,7 +377,7 @@ fn village_with_stalled_download(kind: char, meanwhile: impl FnOnce(&mut Mesh)) 
 }
 
 #[test]
-fn nor_is_a_payment_that_comes_after_that_half_hour() {
+fn spent_money_that_comes_after_half_an_hour_of_a_stalled_download_is_not_accepted() {
     for (kind, stall) in [('F', NODE), ('G', LIGHT_STALL)] {
         let mut mesh = village_with_stalled_download(kind, spend_all);
         let send = mesh.pay(PAYER, stall, 49);
@@ -538,7 +538,7 @@ fn one_bundle_ends_the_dispute_of_two_equal_backlogs_though_its_own_peer_leaves(
 
 /// The two peers have equally many blocks, and only the town's has the payer's.
 #[test]
-fn it_does_not_end_that_of_a_backlog_with_as_many_blocks_but_others() {
+fn a_bundle_does_not_end_the_dispute_of_a_backlog_with_as_many_blocks_but_others() {
     let (mut mesh, spent) = meet_two_with_one_backlog(|mesh| {
         let spent = spend_in_town(mesh);
         [1, 2].into_iter().for_each(|cents| _ = mesh.pay(NEIGHBOUR, STRANGER, cents));
@@ -585,7 +585,7 @@ fn add_to_towns_backlog(mesh: &mut Mesh) {
 }
 
 #[test]
-fn so_do_they_once_its_own_peer_has_come_back_with_a_small_rest() {
+fn honest_sales_go_on_once_a_backlog_s_peer_has_come_back_with_a_small_rest() {
     let diverge = |mesh: &mut Mesh| {
         add_to_neighbours_backlog(mesh);
         add_to_towns_backlog(mesh);
@@ -656,7 +656,7 @@ fn an_unrelated_checkpoint_does_not_end_the_dispute_of_a_backlog() {
 }
 
 #[test]
-fn nor_does_it_end_the_doubt_of_a_node_that_has_not_reconciled() {
+fn an_unrelated_checkpoint_does_not_end_the_doubt_of_a_node_that_has_not_reconciled() {
     assert!(!accepts_after_unrelated_checkpoint(true, false));
 }
 
@@ -877,7 +877,7 @@ fn the_backlog_ends_a_dispute_that_a_stand_in_has_heard_of() {
 }
 
 #[test]
-fn it_accepts_honest_money_once_the_backlog_has_come_or_stopped_or_the_wait_is_over() {
+fn a_stall_accepts_honest_money_once_the_backlog_has_come_or_stopped_or_the_wait_is_over() {
     let endings: [fn(&mut Mesh); 3] = [
         finish_download,
         |mesh| mesh.cut_off(TOWN),
@@ -952,7 +952,7 @@ fn a_node_that_is_behind_denies_no_payee_and_no_payment() {
 }
 
 #[test]
-fn nor_does_it_once_the_download_is_cut_off() {
+fn a_node_that_is_behind_denies_no_payee_once_its_download_is_cut_off() {
     let (mut mesh, order) = village_that_lacks_an_account('F');
     mesh.cut_off(TOWN);
     mesh.wait(200);
@@ -960,7 +960,7 @@ fn nor_does_it_once_the_download_is_cut_off() {
 }
 
 #[test]
-fn nor_does_a_certified_one_deny_a_light_wallet_s_payee() {
+fn a_certified_node_that_is_behind_does_not_deny_a_light_wallet_s_payee() {
     let (mut mesh, order) = village_that_lacks_an_account('G');
     mesh.throughout(100, |mesh| mesh[PAYER].pay(&order) != Err(Refusal::UnknownPayee));
     finish_download(&mut mesh);

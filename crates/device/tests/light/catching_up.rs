@@ -106,7 +106,7 @@ fn the_owner_of_a_new_node_pays_is_paid_and_sees_finality_and_then_goes_back_to_
 }
 
 #[test]
-fn so_does_the_owner_of_a_node_that_has_been_switched_off_for_long() {
+fn the_owner_of_a_node_that_has_been_switched_off_for_long_trades_while_it_catches_up() {
     let mut mesh = Mesh::new("LGFF");
     mesh.chain(&[OTHER, LEDGER, GATEWAY, OWNER]);
     let earlier = trade(&mut mesh);
@@ -122,7 +122,7 @@ fn so_does_the_owner_of_a_node_that_has_been_switched_off_for_long() {
 }
 
 #[test]
-fn so_does_the_owner_of_a_new_gateway() {
+fn the_owner_of_a_new_gateway_trades_while_it_catches_up() {
     let mut mesh = Mesh::new("LGG");
     mesh.lose_disk(OWNER);
     hold_up_download(&mut mesh);
@@ -198,7 +198,7 @@ fn a_stand_in_does_not_sign_over_a_block_that_only_a_neighbour_holds() {
 }
 
 #[test]
-fn nor_over_one_that_only_its_own_lattice_holds() {
+fn a_stand_in_does_not_sign_over_a_block_that_only_its_own_lattice_holds() {
     let mut mesh = new_node("LGF");
     mesh.town.pay(OWNER, GATEWAY, 5);
     let later = mesh.town.heads[OWNER];
@@ -228,7 +228,7 @@ fn a_retry_is_not_paid_twice_across_either_change_of_store() {
 }
 
 #[test]
-fn it_does_not_deny_another_s_payment_or_vouch_meanwhile() {
+fn a_new_node_does_not_deny_another_s_payment_or_vouch_while_it_catches_up() {
     let mut mesh = new_node("LGFF");
     mesh.join(LEDGER, OTHER);
     let theirs = mesh.pay(OTHER, GATEWAY, 1);
@@ -279,7 +279,7 @@ fn a_full_node_that_is_out_of_room_serves_its_owner() {
 
 #[test]
 #[should_panic(expected = "the owner cannot pay")]
-fn so_does_a_certified_node_that_is_out_of_room() {
+fn a_certified_node_that_is_out_of_room_serves_its_owner() {
     assert!(pays_when_out_of_room("LGGF"), "the owner cannot pay");
 }
 
@@ -370,7 +370,7 @@ fn two_nodes_with_stand_ins_trade_when_they_are_cut_off() {
 }
 
 #[test]
-fn so_they_do_if_they_meet_only_after_the_payment() {
+fn two_stand_ins_trade_though_they_meet_only_after_the_payment() {
     let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
     mesh.join(OTHER, THIRD);
     mesh.wait(130);
@@ -381,7 +381,7 @@ fn so_they_do_if_they_meet_only_after_the_payment() {
 }
 
 #[test]
-fn so_they_do_through_a_third() {
+fn two_stand_ins_trade_through_a_third() {
     let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
     mesh.chain(&[OTHER, THIRD, OWNER]);
     mesh.wait(130);
@@ -390,7 +390,7 @@ fn so_they_do_through_a_third() {
 }
 
 #[test]
-fn so_they_do_with_a_proof_that_is_too_large_for_one_message() {
+fn two_stand_ins_trade_with_a_proof_that_is_too_large_for_one_message() {
     let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
     mesh.join(OTHER, THIRD);
     mesh.wait(130);
@@ -408,7 +408,7 @@ fn so_they_do_with_a_proof_that_is_too_large_for_one_message() {
 
 /// No lattice has the blocks before the payer's leaf, so none can keep the payment.
 #[test]
-fn so_they_do_if_the_payer_has_a_long_settled_chain() {
+fn two_stand_ins_trade_though_the_payer_has_a_long_settled_chain() {
     let (mut mesh, send) = pay_after_long_settled_chain();
     mesh.within(2, |mesh| mesh.is_claimed(OWNER, &send));
 }
@@ -430,7 +430,7 @@ fn pay_after_long_settled_chain() -> (Mesh, BlockId) {
 
 #[test]
 #[should_panic(expected = "it is not saved")]
-fn that_payment_is_saved_too() {
+fn a_payment_between_stand_ins_after_a_long_settled_chain_is_saved() {
     let (mut mesh, send) = pay_after_long_settled_chain();
     mesh.wait(130);
     assert!(mesh.is_saved(OTHER, &send), "it is not saved");

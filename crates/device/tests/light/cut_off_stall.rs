@@ -61,7 +61,7 @@ fn the_stall_accepts_a_payer_whose_last_payments_were_settled_elsewhere() {
 }
 
 #[test]
-fn so_it_does_if_she_has_signed_out_of_its_range_and_has_a_witness() {
+fn the_stall_accepts_a_payer_from_town_who_has_signed_out_of_its_range_and_has_a_witness() {
     let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
     meet(&mut mesh, PAYER, FRIEND);
     let send = mesh.pay(PAYER, STALL, 700);
@@ -102,7 +102,7 @@ fn after_a_lost_disk_she_is_accepted_or_refused_before_she_signs() {
 }
 
 #[test]
-fn so_she_is_if_she_has_left_town_before_her_claim_was_settled() {
+fn a_payer_who_left_town_before_her_claim_was_settled_is_accepted_or_refused_before_she_signs() {
     for earlier_sends in [0, 1] {
         let mut mesh = Mesh::new("LGFll");
         (0..earlier_sends).for_each(|_| _ = mesh.town.send(5, 6, 1));
@@ -261,7 +261,7 @@ fn a_kiosk_that_only_witnesses_does_not_make_her_money_from_town_risky() {
 }
 
 #[test]
-fn nor_does_one_at_which_she_has_bought() {
+fn a_kiosk_at_which_she_has_bought_does_not_make_her_money_from_town_risky() {
     let mut mesh = after_buying_at_kiosk();
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked, "honest money is risky");
 }
@@ -286,7 +286,7 @@ fn the_light_stall_is_never_told_that_it_is_risky_even_after_a_restart() {
 }
 
 #[test]
-fn nor_is_the_money_risky_that_she_has_earned_in_the_village_since() {
+fn money_that_a_traveller_has_earned_in_the_village_is_not_risky() {
     let mut mesh = after_buying_at_kiosk();
     pay_and_await_claim(&mut mesh, PAYER, FRIEND, BALANCE + 200);
     pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
@@ -308,7 +308,7 @@ fn after_payment_from_another_traveller(cents: u64) -> Mesh {
 }
 
 #[test]
-fn nor_does_a_payment_from_another_traveller_make_her_own_money_risky() {
+fn a_payment_from_another_traveller_does_not_make_her_own_money_risky() {
     let mut mesh = after_payment_from_another_traveller(500);
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Passed);
 }
@@ -477,7 +477,7 @@ fn restore_in_town(mesh: &mut Mesh, cents: u64) {
 }
 
 #[test]
-fn nor_can_one_who_keeps_his_settled_blocks_from_the_kiosk() {
+fn a_cheat_who_keeps_his_settled_blocks_from_the_kiosk_cannot_spend_twice_around_it() {
     for is_near_kiosk in [false, true] {
         let mut mesh = stalls_around_kiosk();
         restore_in_town(&mut mesh, 1);
@@ -606,7 +606,7 @@ fn money_from_town_fails_the_check_if_the_kiosk_knows_that_its_payer_is_a_cheat(
 }
 
 #[test]
-fn so_does_money_that_she_has_from_a_cheat_whom_the_kiosk_knows() {
+fn money_that_a_traveller_has_from_a_cheat_whom_the_kiosk_knows_fails_the_check() {
     let mut mesh = after_buying_at_kiosk();
     pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
     withhold_proofs_of_cheating(&mut mesh);
@@ -644,7 +644,7 @@ fn a_payment_through_a_light_relay_reaches_the_stall() {
 }
 
 #[test]
-fn so_it_does_within_seconds_through_two_relays_and_after_many_payments_in_town() {
+fn a_payment_reaches_the_stall_within_seconds_through_two_relays_and_after_many_payments_in_town() {
     for (kinds, payments) in [("LGFlll", 1), ("LGGlll", 1), ("LGFlll", 2500), ("LGGlll", 2500)] {
         let mut mesh = Mesh::new(kinds);
         visit_town(&mut mesh, |mesh| (0..payments).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, 1)));

@@ -77,7 +77,7 @@ fn a_full_witness_whose_gossip_flows_sends_no_blocks_in_a_query() {
 
 /// A receive gets no receipt. She would claim the same payments again, in another order.
 #[test]
-fn nor_does_a_full_stall_sign_over_her_receives() {
+fn a_full_stall_does_not_sign_over_her_receives() {
     for (road, sales, pause) in [("ll", 3, 1), ("lFl", 3, 1), ("ll", 12, 0)] {
         println!("{sales} sales behind {road}");
         let mut mesh = busy_road('F', road);
@@ -101,7 +101,7 @@ fn nor_does_a_full_stall_sign_over_her_receives() {
 
 /// Her block waits its turn behind those of all the others.
 #[test]
-fn nor_does_a_payer_behind_a_crowd_of_others() {
+fn a_payer_behind_a_crowd_of_others_does_not_fork() {
     const CROWD: usize = 128;
     let (relays, first) = ([WITNESS + 1, WITNESS + 2], WITNESS + 3);
     let mut mesh = Mesh::new(&format!("LGFFFll{}", "F".repeat(CROWD)));
@@ -166,17 +166,17 @@ fn pay_in_crowd(owner: char, road: &str, before: usize, after: usize) {
 }
 
 #[test]
-fn nor_does_a_light_payer_who_comes_back_at_another_gateway() {
+fn a_light_payer_who_comes_back_at_another_gateway_does_not_fork() {
     pay_in_crowd('l', "Fll", 144, 0);
 }
 
 #[test]
-fn nor_does_a_payer_behind_a_crowd_and_two_circuits() {
+fn a_payer_behind_a_crowd_and_two_circuits_does_not_fork() {
     pay_in_crowd('F', "lFl", 144, 0);
 }
 
 #[test]
-fn nor_does_a_payer_whom_the_crowd_has_pushed_out_of_the_queue() {
+fn a_payer_whom_the_crowd_has_pushed_out_of_the_queue_does_not_fork() {
     pay_in_crowd('F', "ll", 24, 264);
 }
 
@@ -213,7 +213,7 @@ fn assert_next_payment_follows(mesh: &mut Mesh, paid: BlockId) {
 
 /// The witness then joins the road at the trader, or opens a circuit to a full node that has a circuit of its own.
 #[test]
-fn nor_does_a_payer_whose_witness_gets_a_route_minutes_after_its_receipt() {
+fn a_payer_whose_witness_gets_a_route_minutes_after_its_receipt_does_not_fork() {
     for (road, joined, payments) in [("ll", 0, 1), ("ll", 0, 50), ("lFl", 0, 3), ("lFl", 1, 3)] {
         for has_long_run in [false, true] {
             println!("{payments} payments, joining {road} at {joined}, she started long before: {has_long_run}");
@@ -236,7 +236,7 @@ fn nor_does_a_payer_whose_witness_gets_a_route_minutes_after_its_receipt() {
 
 /// The witness's circuit takes 20 s to open, while all else on its road is prompt.
 #[test]
-fn nor_does_a_payer_whose_witness_is_still_opening_its_circuit() {
+fn a_payer_whose_witness_is_still_opening_its_circuit_does_not_fork() {
     let (mut mesh, disk, paid) = pay_beside_cut_off_witness("ll", 1);
     let is_open = Rc::new(Cell::new(false));
     let passes = is_open.clone();
@@ -310,7 +310,7 @@ fn a_full_node_that_has_not_witnessed_a_block_stops_its_owner_while_its_circuit_
 
 /// The block has been gossiped to a full node that then dies.
 #[test]
-fn nor_does_a_payer_whose_witness_has_to_change_its_road() {
+fn a_payer_whose_witness_has_to_change_its_road_does_not_fork() {
     const DOOMED: usize = FAR_TRADER + 3;
     let mut mesh = Mesh::new("LGFGFFllFl");
     mesh.chain(&[FAR_TRADER, FAR_TRADER + 1, FAR_TRADER + 2, GATEWAY, LEDGER, OTHER_GATEWAY]);
@@ -331,7 +331,7 @@ fn nor_does_a_payer_whose_witness_has_to_change_its_road() {
 }
 
 #[test]
-fn nor_does_a_payer_whose_witness_has_restarted() {
+fn a_payer_whose_witness_has_restarted_does_not_fork() {
     let (mut mesh, disk, paid) = pay_beside_cut_off_witness("lFl", 1);
     mesh.cut_power(WITNESS);
     trade(&mut mesh);
@@ -369,7 +369,7 @@ fn pay_before_crowd_beside_cut_off_witness(crowd: usize) {
 }
 
 #[test]
-fn nor_does_a_payer_whose_cut_off_witness_has_255_other_payers() {
+fn a_payer_whose_cut_off_witness_has_255_other_payers_does_not_fork() {
     pay_before_crowd_beside_cut_off_witness(255);
 }
 

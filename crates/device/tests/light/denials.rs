@@ -307,7 +307,7 @@ fn a_rejected_income_is_listed_though_her_other_phone_has_claimed_it_on_a_losing
 
 /// A node repeats no statement that she has had, and a look-up lasts only an hour.
 #[test]
-fn so_is_one_whose_look_up_a_long_cut_has_interrupted() {
+fn a_rejected_income_is_listed_though_a_long_cut_has_interrupted_its_look_up() {
     let mut mesh = Mesh::new("LGl");
     let loser = lost_send(&mut mesh, STRANGER, WALLET);
     mesh.town.anchor();

@@ -110,7 +110,7 @@ fn a_disk_that_is_proved_old_takes_nothing_back_once_it_holds_a_newer_root() {
 }
 
 #[test]
-fn nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root() {
+fn an_old_disk_takes_nothing_back_on_the_word_of_a_certified_node_that_is_behind_its_root() {
     const KIOSK: usize = RELAY;
     /// It has never heard of the payment. If she meets it first, she is ready before she learns that her disk is old.
     const OTHER_KIOSK: usize = 5;

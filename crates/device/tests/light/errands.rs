@@ -77,7 +77,7 @@ fn a_saved_payment_whose_payer_has_gone_gets_out_with_a_walker_after_a_new_ledge
 
 /// The stall holds the neighbour's send only as part of a proof of funds.
 #[test]
-fn so_does_the_source_of_its_money() {
+fn the_source_of_a_saved_payment_gets_out_with_a_walker_after_a_new_ledger_key() {
     let mut mesh = hamlet(false);
     mesh.join(PAYER, NEIGHBOUR);
     mesh.cut_off(STALL);

@@ -129,7 +129,7 @@ fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
 /// See docs/limits.md.
 #[test]
 #[should_panic(expected = "the half that loses is accepted")]
-fn nor_do_they_if_the_ledger_signs_nothing_for_over_a_minute() {
+fn stalls_do_not_each_accept_half_of_a_double_spend_while_the_ledger_signs_nothing_for_over_a_minute() {
     spend_twice_behind_two_gateways(61);
 }
 
@@ -183,7 +183,7 @@ fn a_restart_does_not_end_the_wait_for_finality() {
 }
 
 #[test]
-fn nor_does_it_end_the_check_of_a_kiosk_that_is_cut_off() {
+fn a_restart_does_not_end_the_check_of_a_kiosk_that_is_cut_off() {
     let mut mesh = Mesh::new("LGll");
     mesh.join(GATEWAY, STALL);
     mesh.wait(10);

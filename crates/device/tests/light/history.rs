@@ -28,7 +28,7 @@ fn a_payment_that_only_a_losing_receive_has_named_is_applied_when_it_arrives() {
 
 /// The owner's leaf covers the receive's sequence number, and does not show which block has it.
 #[test]
-fn so_is_one_whose_receive_is_not_yet_known_to_have_lost() {
+fn a_payment_whose_receive_is_not_yet_known_to_have_lost_is_applied_when_it_arrives() {
     payment_arrives_after_its_receive_has_lost(3);
 }
 
@@ -533,7 +533,7 @@ fn asking_about_a_payment_does_not_keep_it_from_her() {
 }
 
 #[test]
-fn nor_does_it_if_her_history_is_not_whole() {
+fn asking_about_a_payment_does_not_keep_it_from_an_owner_whose_history_is_not_whole() {
     assert!(is_seen_though_she_asks("LGFl", true, false), "the control");
     assert!(is_seen_though_she_asks("LGFl", true, true), "she does not see it");
 }

@@ -105,7 +105,7 @@ fn a_full_phone_does_not_sign_in_the_middle_of_a_chain_that_a_merge_is_giving_ba
 
 /// A node answers a flooded query only twice, so it cannot tell her of the second block until she has flooded another.
 #[test]
-fn nor_does_she_sign_over_a_second_block_that_the_ledger_gets_after_answering_a_flooded_query() {
+fn an_owner_does_not_sign_over_a_second_block_that_the_ledger_gets_after_answering_a_flooded_query() {
     const SECOND_KIOSK: usize = 5;
     for (kinds, node) in [("LGGllG", LEDGER), ("LGGlFG", LEDGER), ("LGGllG", SECOND_KIOSK), ("LGGlFG", SECOND_KIOSK)] {
         println!("{kinds}, {node}");
@@ -202,7 +202,7 @@ fn pause(mesh: &mut Mesh, seconds: u64) {
 
 /// Her witness comes in range meanwhile, and the link takes a moment once she runs again.
 #[test]
-fn nor_does_a_shorter_pause_or_a_row_of_them() {
+fn an_owner_does_not_fork_after_a_short_pause_or_a_row_of_them() {
     for kinds in ["LGGll", "LGGlF"] {
         for pauses in [&[8][..], &[20], &[3, 3], &[20, 7]] {
             let mut mesh = Mesh::new(kinds);

@@ -790,7 +790,7 @@ fn an_owner_remembers_a_block_that_she_had_got_back_and_that_a_new_ledger_key_dr
 
 /// A wiped wallet has her last block back from a neighbour, and cannot sign after it until she has read her settled blocks.
 #[test]
-fn so_does_a_wiped_wallet_that_still_lacks_her_earlier_blocks() {
+fn a_wiped_wallet_that_still_lacks_her_earlier_blocks_remembers_one_that_a_new_ledger_key_drops() {
     for (is_restarted, has_new_key) in [(false, false), (true, false), (false, true), (true, true)] {
         println!("restarted: {is_restarted}, new key: {has_new_key}");
         let mut mesh = Mesh::new("LGlll");
@@ -970,7 +970,7 @@ fn a_village_trades_on_when_a_walker_has_shown_its_full_node_a_new_key() {
 /// B6 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the stall does not see the payment")]
-fn so_does_it_when_she_has_shown_it_to_a_light_wallet() {
+fn a_village_trades_on_when_a_walker_has_shown_a_light_wallet_a_new_key() {
     assert!(village_trades_after_a_visit('G', false), "the stall does not see the payment");
 }
 

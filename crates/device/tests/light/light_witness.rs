@@ -100,7 +100,7 @@ fn a_payer_does_not_sign_over_what_her_witness_has_left_to_a_kiosk_that_is_gone(
 }
 
 #[test]
-fn nor_over_a_long_run_that_her_witness_has_left_to_her() {
+fn a_payer_does_not_sign_over_a_long_run_that_her_witness_has_left_to_her() {
     for (road, payee) in [("l", WITNESS), ("l", GATEWAY), ("Fl", GATEWAY), ("lFF", GATEWAY)] {
         for is_old in [false, true] {
             println!("payments to {payee} behind {road}, old disk: {is_old}");
@@ -123,7 +123,7 @@ fn congest(mesh: &mut Mesh) {
 }
 
 #[test]
-fn nor_over_a_block_that_her_witness_has_yet_to_ask_about() {
+fn a_payer_does_not_sign_over_a_block_that_her_witness_has_yet_to_ask_about() {
     let (mut mesh, old) = village("l");
     congest(&mut mesh);
     drop_payer_s_queries(&mut mesh);
@@ -141,7 +141,7 @@ fn jam_road(mesh: &mut Mesh) {
 }
 
 #[test]
-fn nor_over_a_block_that_is_stuck_behind_other_queries_on_her_witness_s_road() {
+fn a_payer_does_not_sign_over_a_block_that_is_stuck_behind_other_queries_on_her_witness_s_road() {
     for (road, payments) in [("l", 1), ("llll", 1), ("llll", LONG_RUN)] {
         for is_old in [false, true] {
             println!("{payments} payments behind {road}, old disk: {is_old}");
@@ -291,7 +291,7 @@ fn a_long_run_stops_an_owner_who_started_over_two_minutes_ago() {
 }
 
 #[test]
-fn so_it_does_on_any_road_and_either_disk() {
+fn a_long_run_stops_its_owner_on_any_road_and_either_disk() {
     for (road, payments, seconds) in [("l", 300, 115), ("llll", LONG_RUN, 600), ("Fl", LONG_RUN, 150)] {
         for is_old in [false, true] {
             println!("{payments} payments behind {road}, healed after {seconds} s, old disk: {is_old}");
@@ -371,7 +371,7 @@ fn a_payer_does_not_sign_over_what_a_gateway_has_confirmed_and_failed_to_upload(
 
 /// The witness's open query names only a few of its blocks, so a new gateway does not speak of the rest unasked.
 #[test]
-fn nor_does_any_of_a_crowd_whose_blocks_that_gateway_has_lost() {
+fn no_payer_of_a_crowd_signs_over_blocks_that_a_gateway_has_confirmed_and_lost() {
     const PAYERS: std::ops::Range<usize> = 10..24;
     for seconds_before_failure in [4, 9, 12, 15, 19, 24, 40] {
         println!("after {seconds_before_failure} s");

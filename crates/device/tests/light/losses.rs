@@ -157,13 +157,13 @@ fn a_lost_disk_adds_no_loss_of_money_that_the_payer_never_had() {
 }
 
 #[test]
-fn nor_does_it_add_one_of_money_that_the_payer_had_spent() {
+fn a_lost_disk_adds_no_loss_of_money_that_the_payer_had_spent() {
     let mut mesh = claim_what_was_recovered("LGlF", BALANCE - 1, BALANCE);
     assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, 0]));
 }
 
 #[test]
-fn nor_does_it_add_any_on_a_light_wallet() {
+fn a_lost_disk_adds_no_loss_on_a_light_wallet() {
     let mut mesh = claim_what_was_recovered("LGll", 1, 50 * BALANCE);
     assert_eq!(lost_after_a_lost_disk(&mut mesh), Some([0, 0]));
 }
@@ -324,7 +324,7 @@ fn all_losses_come_back_with_pages_that_a_walker_has_brought() {
 }
 
 #[test]
-fn so_do_they_if_she_restarts_before_she_reaches_a_full_node() {
+fn all_losses_come_back_if_she_restarts_before_she_reaches_a_full_node() {
     for light_slack_bytes in [Config::DEFAULT.light_slack_bytes, 0] {
         let mut mesh = stall_restored_by_a_walker(400, 400);
         assert!(mesh[STALL].keep_all());
@@ -352,7 +352,7 @@ fn count_page_requests(mesh: &mut Mesh) -> Rc<Cell<usize>> {
 }
 
 #[test]
-fn so_do_they_if_the_first_full_node_lacks_her_chain_and_she_then_stops_asking() {
+fn all_losses_come_back_if_the_first_full_node_lacks_her_chain_and_she_then_stops_asking() {
     const BEHIND: usize = 4;
     let mut mesh = stall_restored_by_a_walker(400, 400);
     mesh.start_as(BEHIND, 'G', kestrel_store::MemoryDisk::default());

@@ -52,7 +52,7 @@ fn her_balance_waits_for_a_route_that_breaks_before_her_claims_are_confirmed() {
 }
 
 #[test]
-fn that_wait_outlasts_a_restart_and_takes_an_overrule_of_its_own() {
+fn the_wait_for_her_balance_outlasts_a_restart_and_takes_an_overrule_of_its_own() {
     let mut mesh = get_receive_back();
     mesh.cut_off(OWNER);
     mesh.wait(1);

@@ -95,7 +95,7 @@ fn going_back_to_a_full_node_denies_no_provisional_payment() {
 
 /// The payment's only other copies are gone, and the node is level with the ledger.
 #[test]
-fn nor_does_it_withhold_her_balance_for_ever() {
+fn going_back_to_a_full_node_does_not_withhold_her_balance_for_ever() {
     let (relay, payer) = (3, 4);
     let mut mesh = Mesh::new("LGFFll");
     change_role(&mut mesh);
@@ -117,7 +117,7 @@ fn nor_does_it_withhold_her_balance_for_ever() {
 
 /// The payment is not the first block of its branch, so the checkpoints do not show that it has lost.
 #[test]
-fn nor_if_the_payment_is_far_along_a_dead_branch() {
+fn going_back_to_a_full_node_withholds_no_balance_for_a_payment_far_along_a_dead_branch() {
     let (relay, payer, stranger) = (3, 4, 5);
     let mut mesh = Mesh::new("LGFFll");
     change_role(&mut mesh);

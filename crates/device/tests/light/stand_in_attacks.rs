@@ -78,7 +78,7 @@ fn no_money_is_accepted_from_a_cheat_whom_the_lattice_knows() {
 
 /// The fork is settled, and the cheat's new payment rests on a later leaf.
 #[test]
-fn nor_from_one_whose_fork_has_been_settled() {
+fn no_money_is_accepted_from_a_cheat_whose_fork_has_been_settled() {
     for has_stand_in in [false, true] {
         println!("stand-in: {has_stand_in}");
         let mut mesh = Mesh::new("LGFF");
@@ -300,7 +300,7 @@ fn overrule_on_new_node() -> Mesh {
 }
 
 #[test]
-fn so_has_that_of_a_new_node() {
+fn the_stand_in_of_a_new_node_has_proof_of_her_money_after_an_overrule() {
     let mut mesh = overrule_on_new_node();
     let order = mesh.order(OTHER, 1);
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
@@ -308,7 +308,7 @@ fn so_has_that_of_a_new_node() {
 
 /// She has paid 7, and the 20 that she was paid have no proof here.
 #[test]
-fn that_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
+fn a_stand_in_s_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
     let mut mesh = overrule_on_new_node();
     let too_much = mesh.order(OTHER, BALANCE + 14);
     assert!(mesh.submit(OWNER, &too_much).is_err());
@@ -329,7 +329,7 @@ fn that_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
 
 /// Only void checkpoints had the blocks between that leaf and those in her wallet log, and no neighbour has them.
 #[test]
-fn that_leaf_does_not_make_her_sign_over_her_later_blocks() {
+fn a_stand_in_s_old_leaf_does_not_make_her_sign_over_her_later_blocks() {
     for has_signed in [true, false] {
         println!("has signed: {has_signed}");
         let mut mesh = Mesh::new("LGFF");
@@ -529,7 +529,7 @@ fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
 /// A light neighbour shows that block when it has used up its budget with the lattice, and not yet that with the new stand-in.
 /// A relay takes the evidence out of each report, so only the gateway's word can stop her.
 #[test]
-fn nor_if_only_a_certified_node_s_word_tells_her_of_that_block() {
+fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_certified_node_has_named() {
     let (mut mesh, _) = begin_to_fall_behind_with_large_proof();
     let (peer, key, id) = (Peer(u32::MAX.into()), mesh.town.keys[OTHER].public(), mesh.town.heads[OTHER]);
     let tell = |mesh: &mut Mesh, message: Message| {

@@ -356,7 +356,7 @@ fn a_listening_ledger_does_not_date_its_state_root_today() {
 
 /// It signs none until a neighbour, light or full, has brought it an earlier one.
 #[test]
-fn nor_does_a_listening_ledger_that_holds_no_earlier_root() {
+fn a_listening_ledger_that_holds_no_earlier_root_dates_none_today() {
     for kinds in ["Ll", "LG"] {
         let mut mesh = Mesh::new(kinds);
         mesh.is_settling = false;
@@ -427,7 +427,7 @@ fn a_gateway_on_an_old_disk_waits_for_a_linked_ledger_that_is_checking_its_tip()
 
 /// Her gateway has no route to the ledger meanwhile.
 #[test]
-fn so_does_a_wallet_behind_that_gateway() {
+fn a_wallet_behind_a_gateway_on_an_old_disk_waits_for_a_ledger_that_is_checking_its_tip() {
     for seconds in [6, 15] {
         let (mut mesh, paid) = forget_settled_payment(2);
         mesh.wait(1);
@@ -438,7 +438,7 @@ fn so_does_a_wallet_behind_that_gateway() {
 
 /// That ends the check at once, and the ledger still does not serve. The wallet's own gateway gets no blocks meanwhile.
 #[test]
-fn even_if_another_gateway_is_level() {
+fn a_wallet_waits_for_a_ledger_that_is_checking_its_tip_even_if_another_gateway_is_level() {
     const LEVEL: usize = 3;
     let mut mesh = Mesh::new("LGlG");
     let old = [1, 2].map(|node| {
@@ -476,7 +476,7 @@ fn even_if_another_gateway_is_level() {
 }
 
 #[test]
-fn and_one_of_either_role_further_down_the_road() {
+fn a_wallet_of_either_role_further_down_the_road_waits_for_a_ledger_that_is_checking_its_tip() {
     for kinds in ["LGF", "LFl", "Lll", "LGlll", "LGllF", "LlGl"] {
         println!("{kinds}");
         let payer = kinds.len() - 1;

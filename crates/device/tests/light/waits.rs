@@ -493,7 +493,7 @@ fn restored() -> SettlementReport {
 }
 
 #[test]
-fn nor_does_a_restored_ledger_that_has_not_heard_its_gateways() {
+fn a_restored_ledger_that_has_not_heard_its_gateways_does_not_say_where_her_chain_ends() {
     for_both_roles(|mut mesh| {
         let paid = lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, restored());
         mesh.join(KIOSK, OWNER);
@@ -508,7 +508,7 @@ fn nor_does_a_restored_ledger_that_has_not_heard_its_gateways() {
 
 /// It answers for the ledger when there are more head queries than it may pass on. A checkpoint is no sign that the ledger would.
 #[test]
-fn nor_does_a_busy_gateway_of_that_ledger() {
+fn a_busy_gateway_of_a_restored_ledger_does_not_say_where_her_chain_ends() {
     for_both_roles(|mut mesh| {
         lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, restored());
         let (flooder, key, open) = (Peer(1 << 20), mesh.town.keys[RELAY].clone(), mesh.town.heads[RELAY]);
@@ -530,7 +530,7 @@ fn nor_does_a_busy_gateway_of_that_ledger() {
 }
 
 #[test]
-fn nor_does_a_ledger_process_that_cannot_read_the_database_that_it_shares() {
+fn a_ledger_process_that_cannot_read_its_shared_database_does_not_say_where_her_chain_ends() {
     let confirming =
         |questions| SettlementReport { confirmed_questions: Some(questions), ..SettlementState::Signing.into() };
     for_both_roles(|mut mesh| {
@@ -551,7 +551,7 @@ fn nor_does_a_ledger_process_that_cannot_read_the_database_that_it_shares() {
 
 /// Its clock has stood still, so all that it had confirmed until then looks recent.
 #[test]
-fn nor_does_a_ledger_that_is_resumed_from_a_memory_image() {
+fn a_ledger_that_is_resumed_from_a_memory_image_does_not_say_where_her_chain_ends() {
     for_both_roles(|mut mesh| {
         let confirming =
             |questions| SettlementReport { confirmed_questions: Some(questions), ..SettlementState::Signing.into() };
@@ -673,7 +673,7 @@ fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bu
 
 /// The last signature is an aggregate, or her own. She is then the only one who can take those blocks to the ledger.
 #[test]
-fn so_does_one_with_an_empty_disk_and_5000_and_she_can_pass_them_on() {
+fn a_light_wallet_with_an_empty_disk_gets_back_5000_unsettled_blocks_and_can_pass_them_on() {
     for (is_aggregated, settled) in [(false, 0), (true, 0), (true, 700)] {
         let mut mesh = Mesh::new("LGGll");
         (0..settled).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));

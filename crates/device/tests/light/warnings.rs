@@ -78,7 +78,7 @@ fn a_cheat_s_withheld_payment_stays_so_on_a_full_node_until_it_is_final() {
 }
 
 #[test]
-fn so_does_a_later_one_even_through_a_mule() {
+fn a_cheat_s_later_payment_stays_withheld_on_a_full_node_even_through_a_mule() {
     for has_mule in [false, true] {
         let mut mesh = stall_that_knows_the_cheat();
         change_role(&mut mesh);

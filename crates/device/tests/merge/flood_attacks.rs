@@ -186,7 +186,7 @@ fn a_mule_s_claim_does_not_crowd_that_source_out() {
 /// B27 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "her payment waits")]
-fn nor_does_a_flood_keep_out_a_source_that_is_far_along_its_branch() {
+fn a_flood_does_not_keep_out_a_source_that_is_far_along_its_branch() {
     let (mut mesh, source) = pay_behind_caps(LONGEST_CLAIMED_BRANCH / 2);
     let spent = claim_and_spend(&mut mesh, source);
     let other = give(&mut mesh, 0, CHEAT, SHARED.heads[&CHEAT], cents(1, 21, 4))[0];
@@ -293,7 +293,7 @@ fn is_distrusted_behind_a_relay(branches: u8, claims: u32) -> bool {
 }
 
 #[test]
-fn so_does_one_behind_a_relay_that_has_refused_some_other_flood() {
+fn a_fork_still_shows_behind_a_relay_that_has_refused_some_other_flood() {
     assert!(is_distrusted_behind_a_relay(1, MOST_UNHELD_CLAIMS + 1));
 }
 

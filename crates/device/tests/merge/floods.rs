@@ -236,7 +236,7 @@ fn a_cheat_who_has_filled_his_caps_cannot_leave_his_payee_waiting() {
 
 #[test]
 #[should_panic(expected = "her payment is still waiting")]
-fn nor_can_he_with_a_source_on_a_branch_longer_than_her_reserve() {
+fn a_source_on_a_branch_longer_than_her_reserve_does_not_leave_a_payee_waiting() {
     assert!(is_decided_with_a_source_after(70_000), "her payment is still waiting");
 }
 
@@ -262,7 +262,7 @@ fn a_cheat_cannot_make_a_wallet_fill_its_own_cap_with_claims() {
 
 /// Each payer stays below what she claims of one. Together they are more than her cap, wherever their sends are refused.
 #[test]
-fn nor_can_nine_cheats() {
+fn nine_cheats_cannot_make_a_wallet_fill_its_own_cap_with_claims() {
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED)]);
     mesh.join(0, 1, FAST);
     mesh.until(|mesh| mesh.phones[0].may_sign());

@@ -72,7 +72,7 @@ fn a_new_ledger_key_does_not_put_the_rest_of_a_bundle_in_memory() {
 }
 
 #[test]
-fn nor_does_a_start_with_one() {
+fn a_start_with_a_new_ledger_key_does_not_put_the_rest_of_a_bundle_in_memory() {
     new_key_waits_for_room(start_with_new_key);
 }
 

@@ -69,7 +69,7 @@ fn a_walker_brings_back_the_blocks_that_a_node_had_sent_before_it_lost_them() {
 }
 
 #[test]
-fn so_does_a_walker_who_has_never_heard_the_advertisements_of_the_lost_disk() {
+fn a_walker_who_has_never_heard_the_advertisements_of_a_lost_disk_brings_its_blocks_back() {
     let mut mesh = merged();
     restart_from(&mut mesh, old_disk());
     (0..4).for_each(|_| round_trip(&mut mesh, OTHER_WALKER));

@@ -184,7 +184,7 @@ fn a_false_distance_does_not_make_her_errand_too_late() {
 }
 
 #[test]
-fn nor_does_another_wiped_phone_that_comes_and_goes() {
+fn another_wiped_phone_that_comes_and_goes_does_not_make_her_errand_too_late() {
     for holder in [NEAR, FAR] {
         she_comes_back(holder, |valley, second| {
             if second == -200 {
@@ -226,7 +226,7 @@ fn a_flood_of_made_up_errands_does_not_keep_hers_from_a_phone_nine_links_away() 
 
 /// The attacker also claims to be next to a ledger, so that she floods her query later.
 #[test]
-fn nor_does_that_flood_with_a_false_distance() {
+fn a_flood_of_errands_with_a_false_distance_does_not_keep_hers_from_a_distant_phone() {
     she_comes_back(FAR, |valley, second| {
         flood_errands(&mut valley.mesh, FAR, second);
         say(&mut valley.mesh, BOB, Message::Light(Light::Distances(Distances { ledger: Some(1), certified: None })));

@@ -250,7 +250,7 @@ fn a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_hold
 }
 
 #[test]
-fn nor_does_one_that_has_spent_its_wait_alone() {
+fn a_wiped_phone_that_has_spent_its_wait_alone_does_not_sign_over_a_distant_neighbour_s_payment() {
     a_distant_neighbour_holds_her_payment(true);
 }
 

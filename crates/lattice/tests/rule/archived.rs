@@ -66,7 +66,7 @@ proptest! {
     }
 
     #[test]
-    fn nor_do_they_if_sends_are_forced_at_once(seed: u64) {
+    fn eviction_and_snapshots_change_no_answer_if_sends_are_forced_at_once(seed: u64) {
         check_eviction(seed, PAST_GRACE);
     }
 }

@@ -48,7 +48,7 @@ fn forfeits_are_the_plain_rule_s_in_any_order() {
 }
 
 #[test]
-fn so_they_are_if_sends_are_forced_at_once() {
+fn forfeits_are_the_plain_rule_s_if_sends_are_forced_at_once() {
     check_forfeits(PAST_GRACE);
 }
 

@@ -279,7 +279,7 @@ proptest! {
     }
 
     #[test]
-    fn so_it_does_if_sends_are_forced_at_once(seed: u64) {
+    fn any_order_gives_the_plain_rule_s_verdicts_if_sends_are_forced_at_once(seed: u64) {
         check_any_order(seed, PAST_GRACE)?;
     }
 }

@@ -32,7 +32,7 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
 
 /// It wins in the end here, but he could still sign a rival of it.
 #[test]
-fn so_is_what_he_sent_before_he_forked() {
+fn money_that_a_cheat_sent_before_he_forked_is_recognised_until_it_is_final() {
     let mut town = Town::new(&[60, 0, 0]);
     town.pay(1, 2, 50);
     let (later, honest) = (town.send(1, 3, 10), town.send(2, 3, 50));
