@@ -34,6 +34,15 @@ A decision to pay the replacement no longer frees a phone with the same name, si
 The tester then showed that any later change did that in books that lacked the correction, even the usual decision to pay the replacement. So a change now counts only if some version of the two records
 has been alike in those books, or the replacement is excluded or no longer reports a lost phone.
 
-One case remains, and has no test: old books have an exclusion and lack its reversal, and an officer then corrects either record. That withdraws the report.
+## The books record the act that ends a report
+One case was left: old books had an exclusion and lacked its reversal, and an officer then corrected either record. The same held for a correction that had been undone, and for a cleared `lost_phone`.
+All three rules above had inferred the reason afterwards, from two facts that need not belong together: the books no longer give the report, and something has changed since it was made.
+
+Now each correction and decision compares the reports that hold before and after it, in its own transaction, and stores those that it has ended with their revision (`ended_reports`). Excluding a replacement, or clearing its `lost_phone`,
+ends all its reports, also those that the books lack. Nothing else does, so `have_resembled` and `is_disowned` are gone. We also considered dating each of the three reasons separately. That needs no table, but it would have been a fourth rule of the same sort.
+
+The cost is a second derivation of the statuses for each change. A report that has lapsed by itself, as when a later list brings the true lost phone, stays until that phone is closed or the replacement is disowned.
+
+**A refused decision.** A decision or a correction was written first, and its answer was then read from the chain, which could give 503. Now the chain is read first. Naming a kiosk and marking a batch as paid had the same order.
 
 **Tests.** `regressions/new_mechanisms.py`, `regressions/stolen_phones.py`, `emptied_agency_pays_a_phone_that_is_reported_lost`, and four in `agency/tests/register.rs`. The random test in `device/tests/issuing.rs` used to tell the device all reports before each send. It now tells each once, so lost and old disks must recover them.

@@ -2,6 +2,7 @@
 """What independent tests found in the reports of lost phones on the agency's chain, returned grants and boat files."""
 
 import shutil
+import time
 from pathlib import Path
 
 from agency_cases import close, paid_by
@@ -12,7 +13,7 @@ from decisions import register
 from exclusions import decide
 from recalled_in_use import listed, recall_out_of_reach
 from rigs.cases import CASES, case, main
-from rigs.console import carry_list, done, faults
+from rigs.console import call, carry_list, done, faults
 from rigs.programme import Programme
 from rigs.waiting import need, poll
 from stolen_phones import lose_agency, report_lost_phone
@@ -105,6 +106,55 @@ def old_books_withdraw_a_report_that_was_upheld_later(binary: Path, trigger: boo
         await_hold(office)
         go_back(office, has_uplink=True)
         return round_leaves_out_the_old_phone(office)
+
+
+@case
+def correction_in_old_books_withdraws_a_report_that_was_upheld(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same, always to between the decisions. With the trigger an officer then corrects the replacement's number."""
+    with Programme(binary) as office:
+        report_lost_phone(office)
+        decide(office, "new", False)
+        snapshot(office)
+        decide(office, "new", True)
+        await_hold(office)
+        upheld = time.time()
+        go_back(office, has_uplink=True)
+        if trigger:
+            need(lambda: time.time() > upheld + 2, "later second")
+            path = f"households/{office.address('new')}"
+            details = done(office, f"GET {path}").json()["household"]["details"]
+            done(office, f"PUT {path}", details | {"phone": "0712000111"})
+        file = f"address,cents\n{office.address('old')},5000\n"
+        held = poll(lambda: faults(office, file, "June"), lambda held: not held, 10)
+        return held == {2: "reported-lost"}, f"the holds are {held}"
+
+
+@case
+def refused_change_of_the_register_takes_effect(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """An officer excludes one household, corrects another and names a kiosk. With the trigger the agency is on an old
+    disk and has no uplink, so all three are refused."""
+    with Programme(binary) as office:
+        first, second = register(office, "first"), register(office, "second")
+        carry_list(office)
+        snapshot(office)
+        office.grant(["first"])
+        known_at_agency(office)
+        go_back(office, has_uplink=not trigger)
+        send = call if trigger else done
+        answers = [
+            send(office, f"POST households/{first}/decision", {"pay": False}).status,
+            send(office, f"PUT households/{second}", {"name": "second", "members": 7}).status,
+            send(office, f"PUT kiosks/{office.address('kiosk')}", {"name": "Ford"}).status,
+        ]
+        if trigger:
+            office.start("ledger")
+        changes = [
+            done(office, f"GET households/{first}").json()["household"]["status"] == "excluded",
+            done(office, f"GET households/{second}").json()["household"]["details"]["members"] == 7,
+            done(office, "GET kiosks").json()[0]["kiosk"]["name"] == "Ford",
+        ]
+        right = ([503] * 3, [False] * 3) if trigger else ([200] * 3, [True] * 3)
+        return (answers, changes) == right, f"the calls get {answers}, and have taken effect: {changes}"
 
 
 @case

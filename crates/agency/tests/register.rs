@@ -505,11 +505,54 @@ fn books_that_lack_the_decision_behind_a_report_do_not_end_it() {
     assert_eq!(ended(&[(false, 60)]), 1, "a later exclusion, in books that were filled again");
 }
 
+/// What an officer does to account 2, which replaces account 1. A correction is given as the details that it leaves.
+#[derive(Clone, Copy, Debug)]
+enum Act {
+    Decide(bool),
+    Correct(&'static str, bool),
+}
+
+#[test]
+fn old_books_end_a_report_only_by_an_act_that_would_end_it_in_any_books() {
+    use Act::{Correct, Decide};
+    const SAME: &str = "Amal|1234||";
+    let books_after = |acts: &[(Act, u64)]| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        books.import(&list(99, [(1, household(SAME)), (2, replacement(SAME))]), false).unwrap();
+        for &(act, time) in acts {
+            match act {
+                Decide(is_paid) => books.decide(&address(2), is_paid, time).unwrap(),
+                Correct(text, lost_phone) => {
+                    books.correct(&address(2), Details { lost_phone, ..household(text) }, (address(0), time)).unwrap();
+                }
+            }
+        }
+        (books, folder)
+    };
+    for (ending, reversal, unrelated) in [
+        (Decide(false), Decide(true), Correct("Amal|1234|7654321|", true)),
+        (Correct("Bilal|5678||", true), Correct(SAME, true), Correct("Bilal|5678|7654321|", true)),
+        (Correct("Bilal|5678||", true), Correct(SAME, true), Decide(true)),
+        (Correct(SAME, false), Correct(SAME, true), Correct("Amal|1234|7654321|", false)),
+        (Correct(SAME, false), Correct(SAME, true), Decide(true)),
+    ] {
+        let on_chain = |acts| Vec::from_iter(books_after(acts).0.lost_phones(&[]).unwrap().open);
+        let reversed = [(ending, 10), (reversal, 20)];
+        let (first, upheld) = (on_chain(&[]), on_chain(&reversed));
+        let ended = |acts: &[(Act, u64)], recorded| books_after(acts).0.lost_phones(recorded).unwrap().ended.len();
+        assert_eq!(ended(&[(ending, 10)], &first), 1, "{ending:?}");
+        assert_eq!(ended(&[(ending, 10), (unrelated, 30)], &upheld), 0, "{ending:?}, and then {unrelated:?}");
+        assert_eq!(ended(&[(ending, 10), (Decide(false), 30)], &upheld), 1, "{ending:?}, and then an exclusion");
+        assert_eq!(ended(&[(ending, 10), (reversal, 30), (ending, 40)], &upheld), 1, "{ending:?} again");
+    }
+}
+
 /// Makes the books in a folder those of version 9, and opens them again.
 fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     drop(books);
     let downgrade = "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; DROP TABLE jobs;
-        DROP TABLE decided_kiosk_payments; PRAGMA user_version = 9";
+        DROP TABLE decided_kiosk_payments; DROP TABLE ended_reports; PRAGMA user_version = 9";
     rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
     Books::open(&folder.path().join(FILE)).unwrap()
 }

@@ -2,24 +2,29 @@
 //!
 //! The agency's chain keeps each report too: see [`kestrel_wallet::lost_phones`].
 //!
-//! Invariant: a report ends only by a person's act that came after it. Books that are old, or were filled again from the kiosks'
-//! lists, can lack the reason for a report, and that must not pass for its end.
+//! Invariant: a report ends only by a person's act that came after it, and that the books recorded as ending it when it was made.
+//! Books that are old, or were filled again from the kiosks' lists, can lack the reason for a report. Neither that nor a later
+//! change for another purpose may pass for its end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_wallet::lost_phones::{LostPhones, Report};
+use rusqlite::params;
 
 use super::households::parse;
 use super::index::{self, Entry};
 use super::likeness::Likeness;
 use super::statuses::Statuses;
-use super::{Books, Details, Result, Status};
+use super::{Books, Result, Status};
 
 impl Books {
     /// The accounts whose closing waits for approval, and those that have a replacement. `recorded` are the chain's reports.
     pub fn lost_phones(&self, recorded: &[Report]) -> Result<LostPhones> {
         let _reading = self.one_moment()?;
-        let (mut open, mut ended) = (self.replaced_phones()?, BTreeSet::new());
+        let (mut open, mut ended) = (BTreeSet::new(), BTreeSet::new());
+        for (old, new) in self.replaced_phones()? {
+            open.insert(self.report(&old, &new)?);
+        }
         for (report, is_waiting) in self.proposed_closings()? {
             if is_waiting {
                 open.insert(report);
@@ -49,7 +54,7 @@ impl Books {
         Ok(reports)
     }
 
-    /// Of reports that the register no longer gives, those whose records a person has changed since, or whose household has had
+    /// Of reports that the register no longer gives, those that a person has ended since, or whose household has had
     /// another phone closed to the replacement. The two records may come in different kiosks' lists.
     fn ended_by_a_person(&self, lapsed: &[&Report]) -> Result<Vec<Report>> {
         if lapsed.is_empty() {
@@ -64,35 +69,35 @@ impl Books {
         for report in lapsed {
             let old = index::entry(&self.db, &report.account.to_string())?;
             let (Some(old), Some(new)) = (old, replacements.get(&report.source)) else { continue };
-            let is_later = self.report(&old.address, new)?.revision > report.revision;
-            let is_changed = is_later && (self.have_resembled(&old.address, new)? || self.is_disowned(new)?);
+            let query = "SELECT 1 FROM ended_reports WHERE replacement = ? AND account IN (?, '') AND revision > ?";
+            let is_ended = self.db.prepare_cached(query)?.exists(params![new, old.address, report.revision])?;
             // A phone that is itself a replacement may have been lost in its turn.
-            if is_changed || (!old.details.lost_phone && self.has_inherited_from_its_household(new)?) {
+            if is_ended || (!old.details.lost_phone && self.has_inherited_from_its_household(new)?) {
                 ended.push(**report);
             }
         }
         Ok(ended)
     }
 
-    /// Whether any version of the two records did. If not, these books never gave the report, so no change was meant to end it.
-    fn have_resembled(&self, old: &str, new: &str) -> Result<bool> {
-        let query = "SELECT name, id_number, phone, place FROM records WHERE address = ?1 UNION
-                     SELECT coalesce(name, ''), coalesce(id_number, ''), coalesce(phone, ''), coalesce(place, '')
-                     FROM corrections WHERE address = ?1";
-        let versions = |address: &str| {
-            self.list(query, [address], |row| {
-                let (name, id_number, phone, place) = row.try_into()?;
-                Ok(Likeness::of(&Details { name, id_number, phone, place, ..Details::default() }))
-            })
-        };
-        let (olds, news) = (versions(old)?, versions(new)?);
-        Ok(olds.iter().any(|old| news.iter().any(|new| new.closeness(old)[2])))
+    /// Makes a person's `change` to the register, and records the reports that held just before it and no longer do.
+    pub(super) fn change_register(&self, change: impl FnOnce() -> Result<()>) -> Result<()> {
+        let writing = self.db.unchecked_transaction()?;
+        let before = self.replaced_phones()?;
+        change()?;
+        for (old, new) in before.difference(&self.replaced_phones()?) {
+            self.end_report(old, new, self.report(old, new)?.revision.into())?;
+        }
+        Ok(writing.commit()?)
     }
 
-    /// Whether a replacement is excluded, or no longer says that a phone was lost.
-    fn is_disowned(&self, new: &str) -> Result<bool> {
-        let says_lost = index::entry(&self.db, new)?.is_some_and(|entry| entry.details.lost_phone);
-        Ok(!says_lost || self.statuses()?.of(new) == Status::Excluded)
+    /// A person has excluded a replacement, or said that it replaces no phone. That ends its reports, also those that these books lack.
+    pub(super) fn end_reports_of(&self, replacement: &str, time: u64) -> Result<()> {
+        self.end_report("", replacement, time)
+    }
+
+    fn end_report(&self, old: &str, new: &str, revision: u64) -> Result<()> {
+        self.db.execute("INSERT OR IGNORE INTO ended_reports VALUES (?, ?, ?)", params![new, old, revision])?;
+        Ok(())
     }
 
     fn has_inherited_from_its_household(&self, new: &str) -> Result<bool> {
@@ -119,7 +124,8 @@ impl Books {
         Ok(report)
     }
 
-    fn replaced_phones(&self) -> Result<BTreeSet<Report>> {
+    /// Each lost phone, with a replacement that reports it.
+    fn replaced_phones(&self) -> Result<BTreeSet<(String, String)>> {
         let (statuses, mut replacements) = (self.statuses()?, BTreeMap::<String, Vec<&Entry>>::new());
         for new in statuses.with(Status::Doubtful).chain(statuses.with(Status::Ok)).filter(|it| it.details.lost_phone) {
             for old in self.phones_replaced_by(&statuses, new)? {
@@ -130,11 +136,11 @@ impl Books {
         for (old, mut replacements) in replacements {
             replacements.sort_by_key(|new| new.enrolled());
             for new in &replacements {
-                reports.insert(self.report(&old, &new.address)?);
+                reports.insert((old.clone(), new.address.clone()));
             }
             // A household that has replaced one phone twice has lost the first replacement too.
             for (first, second) in replacements.iter().zip(&replacements[1..]) {
-                reports.insert(self.report(&first.address, &second.address)?);
+                reports.insert((first.address.clone(), second.address.clone()));
             }
         }
         Ok(reports)

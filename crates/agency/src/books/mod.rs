@@ -87,6 +87,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/10-heirs.sql"),
     include_str!("schema/11-jobs.sql"),
     include_str!("schema/12-kiosk-payments.sql"),
+    include_str!("schema/13-ended-reports.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;
@@ -201,9 +202,8 @@ impl Books {
     /// The same for the part that decides whom a round pays.
     pub fn check_register(&self) -> Result<()> {
         let _reading = self.one_moment()?;
-        for table in
-            ["records", "corrections", "decisions", "heirs", "second_households", "registrars", "households", "names"]
-        {
+        let said = ["records", "corrections", "decisions", "heirs", "ended_reports"];
+        for table in said.into_iter().chain(["second_households", "registrars", "households", "names"]) {
             self.check_integrity(table)?;
         }
         index::check(&self.db)

@@ -89,16 +89,21 @@ impl Books {
         correction: impl Into<Correction>,
         (agency, time): (Address, u64),
     ) -> Result<()> {
-        let (db, address) = (self.db.transaction()?, address.to_string());
-        let present = index::entry(&db, &address)?.unwrap_or_default().details;
-        let Correction { name, id_number, phone, place, members, bank, lost_phone } =
-            correction.into().checked(present)?;
-        db.execute(
-            "INSERT INTO corrections VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            params![address, agency.to_string(), time, name, id_number, phone, place, members, bank, lost_phone],
-        )?;
-        index::refresh(&db, &address)?;
-        Ok(db.commit()?)
+        let address = address.to_string();
+        self.change_register(|| {
+            let present = index::entry(&self.db, &address)?.unwrap_or_default().details;
+            let was_replacement = present.lost_phone;
+            let Correction { name, id_number, phone, place, members, bank, lost_phone } =
+                correction.into().checked(present)?;
+            self.db.execute(
+                "INSERT INTO corrections VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                params![address, agency.to_string(), time, name, id_number, phone, place, members, bank, lost_phone],
+            )?;
+            if was_replacement && lost_phone == Some(false) {
+                self.end_reports_of(&address, time)?;
+            }
+            index::refresh(&self.db, &address)
+        })
     }
 
     /// Records a person's decision that a household is to be paid, or not. One to pay covers only the twin that is shown.
@@ -123,13 +128,16 @@ impl Books {
         if is_paid && household.status == Status::Excluded {
             twins = format!("{twins} {}", household.address);
         }
-        let db = self.db.unchecked_transaction()?;
-        db.execute(
-            "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
-            params![household.address, time, is_paid, twins],
-        )?;
-        index::refresh(&db, &household.address)?;
-        Ok(db.commit()?)
+        self.change_register(|| {
+            self.db.execute(
+                "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
+                params![household.address, time, is_paid, twins],
+            )?;
+            if !is_paid {
+                self.end_reports_of(&household.address, time)?;
+            }
+            index::refresh(&self.db, &household.address)
+        })
     }
 
     /// The accounts that several kiosks have recorded, and whose own kiosk the books do not know yet.

@@ -195,7 +195,7 @@ pub(super) async fn restore(
     *closings = None;
     restored.await?.map_err(problem)?;
     drop(closings);
-    console.share_register().await?;
+    console.share_changed_register().await;
     settings(State(console)).await
 }
 

@@ -320,6 +320,8 @@ pub(super) async fn mark_paid(
     if lock(&console.cash.originals).contains_key(&batch.tag) {
         return Err(refuse("nobody has taken that batch's file yet", "not-sent"));
     }
+    // The answer needs this, and must not be refused once the mark is made.
+    console.owed_now().await?;
     console.office.books(move |books, _| books.mark_paid(&batch, now())).await?;
     list(State(console)).await
 }

@@ -161,8 +161,7 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
         .books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), &digest, now()))
         .await?;
     if uri.path() == "/v1/closings" {
-        // Damage to the register must not hold up a closing. It stops every round anyway.
-        _ = console.share_register().await;
+        console.share_changed_register().await;
     }
     Ok(forbid("nothing is done yet: it waits for an approver, on the console's Staff page", "proposed")
         .number(id.into()))

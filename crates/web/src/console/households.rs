@@ -140,7 +140,7 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
         console.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
     let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
-    console.share_register().await?;
+    console.share_changed_register().await;
     Ok(Json(imported))
 }
 
@@ -207,6 +207,7 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
 #[utoipa::path(put, path = "/v1/households/{address}", operation_id = "correct_household", responses(
     (status = 200, description = "They are saved", body = HouseholdReport),
     (status = 422, description = "The details cannot be recorded"),
+    (status = 503, description = "This node has not caught up, and nothing was changed"),
 ))]
 pub(super) async fn correct(
     State(console): State<Arc<Console>>,
@@ -215,10 +216,12 @@ pub(super) async fn correct(
 ) -> Result<Json<HouseholdReport>, Problem> {
     console.require_agency()?;
     let (address, agency) = (text.parse()?, console.agency);
+    let before = report(&console, address).await?;
     let correction = console.as_meant(address, correction).await?;
     console.office.books(move |books, _| books.correct(&address, correction, (agency, super::now()))).await?;
-    console.share_register().await?;
-    one(State(console), Path(text)).await
+    let after = report_after_change(&console, address, before).await;
+    console.shown_twins.note(&after.household);
+    Ok(Json(after))
 }
 
 /// Decide whether a household gets grants
@@ -226,15 +229,17 @@ pub(super) async fn correct(
     (status = 200, description = "It is saved", body = HouseholdReport),
     (status = 404, description = "The register lacks that account, or it has been replaced"),
     (status = 422, description = "It has another twin than the one that was shown"),
+    (status = 503, description = "This node has not caught up, and nothing was changed"),
 ))]
 pub(super) async fn decide(
     State(console): State<Arc<Console>>,
     Path(text): Path<String>,
     Json(decision): Json<HouseholdDecision>,
 ) -> Result<Json<HouseholdReport>, Problem> {
-    console.record_closings().await?;
+    console.require_agency()?;
     let address = text.parse()?;
-    let household = console.office.books(move |books, _| books.household(&address)).await?;
+    let before = report(&console, address).await?;
+    let household = before.household.clone();
     let is_excluded = household.as_ref().is_some_and(|household| household.status == Status::Excluded);
     if decision.pay && is_excluded && decision.status.is_some_and(|shown| shown != Status::Excluded) {
         return Err(super::refuse("that household has been excluded meanwhile: look at it again", "now-excluded"));
@@ -245,9 +250,19 @@ pub(super) async fn decide(
         .office
         .books(move |books, _| books.decide_as_shown(&address, decision.pay, Some(&shown), super::now()))
         .await?;
-    console.share_register().await?;
     // The answer may be lost, so it does not count as a look at the next twin.
-    Ok(Json(report(&console, address).await?))
+    Ok(Json(report_after_change(&console, address, before).await))
+}
+
+/// A change that is in the books is never answered with a refusal. So the chain is read `before` it, and that reading serves
+/// if the node has fallen behind since.
+async fn report_after_change(console: &Console, address: Address, before: HouseholdReport) -> HouseholdReport {
+    console.share_changed_register().await;
+    if let Ok(after) = report(console, address).await {
+        return after;
+    }
+    let household = console.checked_households([address].into()).await.ok().and_then(|mut it| it.remove(&address));
+    HouseholdReport { household, ..before }
 }
 
 /// A file of grants for the register's households
@@ -319,7 +334,8 @@ impl Console {
         is_same: bool,
     ) -> Result<(), Problem> {
         self.office.books(move |books, _| books.say_same_household(&account, &heir, is_same, super::now())).await?;
-        self.share_register().await
+        self.share_changed_register().await;
+        Ok(())
     }
 
     async fn record_registrars(&self) -> Result<(), Problem> {
@@ -354,7 +370,7 @@ impl Console {
     }
 
     /// A correction without the details that are blank now and that it leaves blank.
-    pub(super) async fn as_meant(&self, address: Address, correction: Correction) -> Result<Correction, Problem> {
+    async fn as_meant(&self, address: Address, correction: Correction) -> Result<Correction, Problem> {
         let shown = self.checked_households([address].into()).await?.remove(&address);
         Ok(correction.without_blanks_of(&shown.map(|household| household.details).unwrap_or_default()))
     }

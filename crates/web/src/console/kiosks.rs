@@ -113,7 +113,7 @@ pub(super) async fn name(
     Path(address): Path<String>,
     Json(new): Json<KioskName>,
 ) -> Result<Json<Vec<ListedKiosk>>, Problem> {
-    console.require_agency()?;
+    console.require_agency_with_closings().await?;
     let address = address.parse()?;
     console.office.books(move |books, _| books.name_kiosk(&address, &new.name, None)).await?;
     list(State(console)).await

@@ -213,8 +213,8 @@ pub(super) async fn decline(
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an officer or an approver declines").code("viewer"));
     };
     console.office.books(move |books, _| books.decline(&who, id, now())).await?;
-    // It may have been a closing. If the register is damaged, its restore does this.
-    _ = console.share_register().await;
+    // It may have been a closing.
+    console.share_changed_register().await;
     list(State(console)).await
 }
 

@@ -30,8 +30,13 @@ impl Register {
 }
 
 impl Console {
-    /// Call it after a change of the register or of the closings that wait for approval.
-    pub(super) async fn share_register(&self) -> Result<(), Problem> {
+    /// Call it after a change of the register or of the closings that wait for approval. The change stands, so a failure is not
+    /// its caller's answer. It means damaged books or a node that is stopping, and either stops every round anyway.
+    pub(super) async fn share_changed_register(&self) {
+        _ = self.share_register().await;
+    }
+
+    async fn share_register(&self) -> Result<(), Problem> {
         let _sharing = self.sharing.lock().await;
         let recorded = self.handle.with(|device| device.recorded_lost_phones()).await?;
         let register = self.office.books(move |books, _| Register::read(books, &recorded)).await?;
