@@ -18,7 +18,7 @@ import catchment
 from catchment import Payment
 from catchment_mesh import RADIO, Json, Node, now, times
 
-LONGEST_SHORTCUT = 24  # links, as in device/src/routing.rs
+LONGEST_SHORTCUT = 24  # links, as in device/src/device/routing.rs
 STAGES = (
     "saved",
     "at the payer's node",

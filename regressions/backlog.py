@@ -3,7 +3,7 @@
 
     backlog.py KESTREL [CASE...]
 
-A gateway with a backlog passes queries on (`keeps_up` in device/src/full/serving.rs). The ledger lacks that backlog, and
+A gateway with a backlog passes queries on (`keeps_up` in device/src/node/full/serving.rs). The ledger lacks that backlog, and
 its answer ends her wait (`has_best_answer` in light/src/wallet/own_head.rs). In the control the uplink stays down.
 """
 import os

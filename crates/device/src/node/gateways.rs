@@ -1,0 +1,340 @@
+//! What the ledger and its gateways tell each other, so that a ledger whose disk has gone back in time finds that out.
+//!
+//! A listening ledger asks each gateway for the highest number that it holds under the ledger's signature. An old disk
+//! also has an old list of gateways, so each gateway keeps a copy of that list, and gives it back with its first answer.
+//! So it does with the roster of notaries, which a ledger that has lost its database may not have been given.
+//!
+//! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
+
+mod second_process;
+mod signatures;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::Address;
+use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_sync::{Peer, Timer, session};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::message::gateway::{EncodedRoster, GatewayList, GatewayMessage, MOST_GATEWAYS};
+use crate::node::any_role::AnyRole;
+use crate::node::rivals::SentRivals;
+use crate::{Device, Halt};
+
+/// The file in which a gateway keeps its copy of the ledger's list.
+pub const GATEWAYS_FILE: &str = "gateways.log";
+/// The file in which it records the last checkpoint that the ledger may have sent through it on a circuit.
+const RELAYED_FILE: &str = "relayed-checkpoint.log";
+/// The file in which it keeps the roster of the ledger's notaries.
+const ROSTER_FILE: &str = "roster.log";
+
+/// What a gateway has told a listening ledger.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GatewayAnswer {
+    /// The highest number of a checkpoint or state root that it holds, whether or not that counts there, or has relayed.
+    pub highest: u64,
+    /// Its copy of the ledger's list.
+    pub list: GatewayList,
+    /// The last roster that the ledger has given it.
+    pub roster: Option<EncodedRoster>,
+}
+
+/// The state of that exchange on one link.
+#[derive(Default)]
+pub(crate) struct GatewayLink {
+    /// At the ledger: the entries that it has sent, when it last asked, and the answer.
+    told: GatewayList,
+    told_roster: Option<u64>,
+    asked_at: Option<Duration>,
+    answer: Option<GatewayAnswer>,
+    /// The highest number that the gateway has recorded, and when it was last asked to record a higher one.
+    pub recorded: u64,
+    record_asked_at: Option<Duration>,
+    pub rivals: SentRivals,
+    /// How many more signatures the gateway may send.
+    pub signatures_asked: usize,
+    told_unanchored: Option<second_process::Told>,
+    has_asked_for_unanchored: bool,
+    /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
+    unsaved: GatewayList,
+    unsaved_roster: Option<EncodedRoster>,
+    question: Option<bool>,
+    /// At both ends: the last [`GatewayMessage::Halt`].
+    pub halt: Option<Halt>,
+    /// See [`crate::node::uplink::defer_statuses`].
+    pub deferred_status: Option<session::Status>,
+    pub was_calm: bool,
+}
+
+/// The gateways whose links have ended before the settlement has listed them. That looks only once an interval, and a
+/// shorter link is enough to fetch checkpoints.
+#[derive(Default)]
+pub(crate) struct DepartedGateways(BTreeMap<Address, Option<GatewayAnswer>>);
+
+impl DepartedGateways {
+    pub fn add(&mut self, gateway: Address, answer: Option<GatewayAnswer>) {
+        let known = self.0.entry(gateway).or_default();
+        *known = answer.or(known.take());
+    }
+
+    pub fn forget_listed(&mut self, list: &GatewayList) {
+        self.0.retain(|gateway, _| list.get(gateway).is_none_or(|version| is_given_up(*version)));
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
+    ///
+    /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
+    /// never reach the ledger again. The light wallet at the near end answers for it. A gateway that has left still counts
+    /// until a [report](Device::set_settlement) lists it.
+    pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
+        let me = self.cx.identity.address();
+        let linked = self.cx.neighbours.keys().filter_map(|peer| self.gateway_at(*peer));
+        let unchecked = self.tip_check.gateways().filter(move |gateway| *gateway != me).map(|gateway| (gateway, None));
+        let departed = self.full().and_then(|full| full.departed_gateways());
+        linked.chain(unchecked).chain(departed.into_iter().flat_map(|departed| departed.0.clone()))
+    }
+
+    /// Call this before a link is forgotten.
+    pub(crate) fn note_departing_gateway(&mut self, peer: Peer) {
+        if let Some((gateway, answer)) = self.gateway_at(peer)
+            && let Some(full) = self.full_mut()
+        {
+            full.add_departed_gateway(gateway, answer);
+        }
+    }
+
+    fn gateway_at(&self, peer: Peer) -> Option<(Address, Option<GatewayAnswer>)> {
+        let neighbour = self.cx.neighbours.get(&peer)?;
+        let has_tip = self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
+        let is_node = neighbour.is_light || neighbour.gateway.answer.is_some() || has_tip;
+        if !is_node || peer.is_circuit() || neighbour.address == self.cx.identity.address() {
+            return None;
+        }
+        Some((neighbour.address, neighbour.gateway.answer.clone()))
+    }
+
+    pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {
+        let is_listening = self.settlement().is_some_and(|report| report.is_listening);
+        let is_full = self.cx.storage_full;
+        let neighbour = self.cx.neighbour(peer);
+        let (is_from_ledger, link) = (neighbour.key == *self.role.network().ledger(), &mut neighbour.gateway);
+        match message {
+            GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
+            GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
+            GatewayMessage::Roster(roster) if is_from_ledger => link.unsaved_roster = Some(roster),
+            GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
+            GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(peer, number),
+            GatewayMessage::Halt(halt) if is_from_ledger => link.halt = halt,
+            GatewayMessage::Recorded(number) if number > link.recorded => {
+                (link.recorded, link.record_asked_at) = (number, None);
+            }
+            GatewayMessage::Held { highest, list, roster } if is_listening => {
+                let answer = link.answer.get_or_insert_default();
+                answer.highest = answer.highest.max(highest);
+                merge(&mut answer.list, list);
+                answer.roster = roster.or(answer.roster.take());
+            }
+            GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(peer),
+            GatewayMessage::Unanchored(chains) if !self.role.has_owner() => {
+                _ = self.role.admit(&mut self.cx, peer, chains)
+            }
+            GatewayMessage::Unanchored(chains) if is_from_ledger => self.pass_on_unanchored(peer, &chains),
+            GatewayMessage::WantSignature(id) if is_from_ledger => self.send_signature(peer, id),
+            GatewayMessage::Signature(evidence) => self.take_signature(peer, evidence),
+            GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(&mut self.cx, peer, chain),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn poll_gateways(&mut self) {
+        if self.settlement().is_some() {
+            self.poll_as_ledger();
+            self.ask_gateways_for_signatures();
+            self.poll_unanchored();
+        } else {
+            self.poll_as_gateway();
+            self.ask_for_unanchored();
+        }
+    }
+
+    /// On the ledger, asks a gateway to record the last checkpoint, for which a message on a circuit through it waits.
+    pub(crate) fn ask_to_record(&mut self, peer: Peer) {
+        let (number, cx) = (self.lattice().last_checkpoint().0, &mut self.cx);
+        let Some(link) = cx.neighbours.get_mut(&peer).or(cx.closed_links.get_mut(&peer)).map(|it| &mut it.gateway)
+        else {
+            return;
+        };
+        if link.record_asked_at.is_none_or(|at| cx.clock.expired(Timer::AskGateways, at)) {
+            link.record_asked_at = Some(cx.clock.now());
+            cx.clock.wake_after(Timer::AskGateways);
+            cx.send(peer, GatewayMessage::Record(number));
+        }
+    }
+
+    fn poll_as_ledger(&mut self) {
+        let AnyRole::Full(full) = &self.role else { return };
+        let Some(report) = full.settlement() else { return };
+        let (halt, mut due) = (self.halt(), Vec::new());
+        for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
+            let link = &mut neighbour.gateway;
+            if link.told != report.gateways {
+                let news = news(&link.told, &report.gateways);
+                due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
+                link.told.clone_from(&report.gateways);
+            }
+            if let Some(roster) = report.roster.as_deref().filter(|roster| link.told_roster != Some(roster.serial)) {
+                link.told_roster = Some(roster.serial);
+                due.push((peer, GatewayMessage::Roster(roster.clone())));
+            }
+            if link.halt != halt {
+                link.halt = halt;
+                due.push((peer, GatewayMessage::Halt(halt)));
+            }
+            if !report.is_listening {
+                (link.asked_at, link.answer) = (None, None);
+            } else if link.asked_at.is_none_or(|at| self.cx.clock.expired(Timer::AskGateways, at)) {
+                due.push((peer, GatewayMessage::Ask { with_list: link.answer.is_none() }));
+                link.asked_at = Some(self.cx.clock.now());
+                self.cx.clock.wake_after(Timer::AskGateways);
+            }
+        }
+        self.cx.send_all(due);
+    }
+
+    fn poll_as_gateway(&mut self) {
+        // The rest of a bundle may have later checkpoints.
+        let may_answer = !self.is_admitting();
+        let mut unsaved = GatewayList::new();
+        let (mut questions, mut rosters) = (Vec::new(), Vec::new());
+        for (&peer, neighbour) in &mut self.cx.neighbours {
+            let link = &mut neighbour.gateway;
+            if !self.cx.storage_full {
+                merge(&mut unsaved, std::mem::take(&mut link.unsaved));
+                rosters.extend(link.unsaved_roster.take());
+            }
+            if may_answer && let Some(with_list) = link.question.take() {
+                questions.push((peer, with_list));
+            }
+        }
+        for roster in rosters {
+            self.keep_roster(&roster);
+        }
+        if unsaved.is_empty() && questions.is_empty() {
+            return;
+        }
+        let has_use_for_list = !unsaved.is_empty() || questions.iter().any(|(_, with_list)| *with_list);
+        let list = if has_use_for_list { self.update_list(unsaved) } else { GatewayList::new() };
+        let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed()) };
+        for (peer, with_list) in questions {
+            let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
+            let roster = if with_list { self.read_for_ledger(ROSTER_FILE) } else { None };
+            self.cx.send(peer, GatewayMessage::Held { highest, list, roster });
+        }
+    }
+
+    pub(crate) fn highest_held(&self) -> u64 {
+        let root = self.state_root().map_or(0, |root| root.number);
+        let Some(lattice) = self.lattice_if_full() else { return root };
+        let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
+        root.max(pending).max(lattice.last_checkpoint().0)
+    }
+
+    fn highest_relayed(&mut self) -> u64 {
+        self.read_for_ledger(RELAYED_FILE).unwrap_or(0)
+    }
+
+    /// If the disk is full it says nothing, and the ledger asks again.
+    fn record_relayed(&mut self, peer: Peer, number: u64) {
+        if number <= self.highest_relayed() || self.save_for_ledger(RELAYED_FILE, &number) {
+            self.cx.send(peer, GatewayMessage::Recorded(number));
+        }
+    }
+
+    /// A ledger on an old disk may give an earlier roster than the one that is kept.
+    fn keep_roster(&mut self, roster: &EncodedRoster) {
+        let kept = self.read_for_ledger::<EncodedRoster>(ROSTER_FILE);
+        if kept.is_none_or(|kept| kept.serial < roster.serial) && !self.save_for_ledger(ROSTER_FILE, roster) {
+            tracing::error!("cannot save the roster of the ledger's notaries");
+        }
+    }
+
+    /// What a file holds for the present ledger key.
+    fn read_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str) -> Option<T> {
+        let ledger = self.role.network().ledger().address();
+        let records = RecordLog::read::<(Address, T)>(&mut self.cx.disk, file).ok()?.sound;
+        records.into_iter().find(|(key, _)| *key == ledger).map(|(_, value)| value)
+    }
+
+    /// Replaces that, and says whether the new value is durable.
+    fn save_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str, value: &T) -> bool {
+        let record = (self.role.network().ledger().address(), value);
+        let opened = RecordLog::open::<(Address, T)>(&mut self.cx.disk, file.into());
+        match opened.map(|(mut log, _)| log.replace(&mut self.cx.disk, &[record])) {
+            Ok(Ok(())) => true,
+            Ok(Err(ReplaceError::Fatal(error))) => {
+                self.cx.note_sync(Err(error));
+                false
+            }
+            _ => false,
+        }
+    }
+
+    /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.
+    fn update_list(&mut self, entries: GatewayList) -> GatewayList {
+        let ledger = self.role.network().ledger().address();
+        let (mut log, records) =
+            match RecordLog::open::<(Address, GatewayList)>(&mut self.cx.disk, GATEWAYS_FILE.into()) {
+                Ok(opened) => opened,
+                Err(error) => {
+                    tracing::error!("cannot read the list of the ledger's gateways: {error}");
+                    return entries;
+                }
+            };
+        let saved = records.into_iter().find(|(key, _)| *key == ledger).map(|(_, list)| list).unwrap_or_default();
+        let mut list = saved.clone();
+        merge(&mut list, entries);
+        if list != saved
+            && let Err(error) = log.replace(&mut self.cx.disk, &[(ledger, &list)])
+        {
+            tracing::error!("cannot save the list of the ledger's gateways: {error}");
+        }
+        list
+    }
+}
+
+fn is_given_up(version: u32) -> bool {
+    version % 2 == 1
+}
+
+/// What to send a gateway that was `told` an earlier list. A liar's inventions may have filled its copy, so those that
+/// are given up go first, and then all that there may have been no room for.
+fn news(told: &GatewayList, list: &GatewayList) -> Vec<(Address, u32)> {
+    let is_new = |(address, version): &(Address, u32)| told.get(address) != Some(version);
+    let (mut news, awaited): (Vec<_>, Vec<_>) =
+        list.clone().into_iter().partition(|(_, version)| is_given_up(*version));
+    news.retain(is_new);
+    let makes_room = !news.is_empty();
+    news.extend(awaited.into_iter().filter(|entry| makes_room || is_new(entry)));
+    news
+}
+
+/// A list that is full drops the gateways that have been given up.
+fn merge(list: &mut GatewayList, entries: impl IntoIterator<Item = (Address, u32)>) {
+    let mut added = Vec::new();
+    for (address, version) in entries {
+        match list.get_mut(&address) {
+            Some(known) => *known = version.max(*known),
+            None => added.push((address, version)),
+        }
+    }
+    if list.len() + added.len() > MOST_GATEWAYS {
+        list.retain(|_, version| !is_given_up(*version));
+        added.retain(|(_, version)| !is_given_up(*version));
+    }
+    added.truncate(MOST_GATEWAYS.saturating_sub(list.len()));
+    list.extend(added);
+}

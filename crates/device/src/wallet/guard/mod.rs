@@ -1,0 +1,306 @@
+//! The guard: the owner's last signed block and the finality that she has been shown, kept outside the data folder.
+//!
+//! A restored data folder looks like any other. If the guard names a block that the folder lacks, the owner waits for that
+//! block and does not fork. If it names a later checkpoint, no earlier payment is shown as provisional until the device has
+//! caught up. A guard that is missing, torn or old itself shows nothing, so it never shortens a wait.
+//!
+//! Unless the device is waiting for it, the guard follows the data folder, also downwards. So a plain restart adds no wait.
+//! Only the finality serial never falls. The folder's is raised to it, so that every earlier backup stays below.
+
+mod file;
+
+use std::collections::BTreeSet;
+use std::io;
+
+use kestrel_lattice::{BlockId, Hash, Network, Run};
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+use kestrel_wallet::{LogEntry, Readiness, RunSource};
+
+pub use self::file::guard_file;
+use self::file::{Finality, GuardFile, Receives, Record};
+use crate::Device;
+use crate::wallet::advising::LostSales;
+
+pub(crate) struct Guard<D> {
+    file: GuardFile<D>,
+    record: Record,
+    receives: Receives,
+    /// The record of the last write that worked.
+    written: Record,
+    /// Whether one has failed since, and may have torn the file.
+    is_unwritable: bool,
+    /// The last block of the wallet log that has been compared with the record's.
+    logged: Option<BlockId>,
+    /// Whether the data folder has been behind the record's finality since the start, and the owner has not overruled that.
+    is_ahead: bool,
+    /// The sends that a lost disk had accepted for a batch, until they are claimed or rejected here.
+    lost_batch: Vec<BlockId>,
+}
+
+impl Finality {
+    fn at(network: &Network, checkpoint: u64) -> Self {
+        let handover = network.handover().and_then(|carrier| carrier.handover.as_ref());
+        Self { key_rotation: handover.map(|handover| handover.serial), checkpoint }
+    }
+
+    /// The checkpoint that settles as much under the ledger key that this network knows.
+    fn checkpoint_in(self, network: &Network) -> u64 {
+        let known = Self::at(network, 0).key_rotation;
+        if self.key_rotation > known {
+            return u64::MAX;
+        }
+        match network.successors().last() {
+            // A new key may never reach the old one's numbers, but it repeats what they settled.
+            Some(key) if self.key_rotation < known && self.checkpoint > key.after => key.repeats_to.max(key.after),
+            _ => self.checkpoint,
+        }
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Keeps the guard on this disk from now on, and waits for whatever it shows the data folder to lack. `others` are the
+    /// contents of [`guard_file`] wherever else earlier runs may have kept it. Call this before any link comes up.
+    pub fn open_guard(&mut self, disk: D, others: &[Vec<u8>]) -> io::Result<()> {
+        let Some(owner) = self.owner() else { return Ok(()) };
+        let (network, logged) = (self.role.network().clone(), owner.last_logged());
+        let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
+        let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
+        let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
+        let unclaimed =
+            Vec::from_iter(lost_batch.iter().copied().filter(|send| owner.own_claims().rank(send).is_none()));
+        // The last run may have stopped between writing the wallet log and the guard.
+        if let Some(logged) = logged
+            && self.is_logged_after(logged, record.block)?
+        {
+            record.block = Some(logged);
+            receives.end_in(&*self.role.view(), logged);
+        }
+        file.write(&network, &record, Some(&receives))?;
+
+        if let (Some(block), Some(account)) = (record.block, &mut self.account)
+            && record.block != logged
+        {
+            account.owner.note_certified_block(&*self.role.view(), block);
+        }
+        let has_old_light_log = self.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
+        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
+        self.guard =
+            Some(Guard { file, record, receives, written: record, is_unwritable: false, logged, is_ahead, lost_batch });
+        self.await_guarded_finality();
+        if has_old_light_log {
+            self.distrust_root_at_start();
+        }
+        self.await_lost_batch(record.batched, &unclaimed)
+    }
+
+    /// Waits if the wallet log lacks the `last` send that she has batched, or others that are still `unclaimed`.
+    /// If the wallet log knows of the loss, an earlier run has begun that wait, and this folder says whether it has ended.
+    fn await_lost_batch(&mut self, last: Option<Hash>, unclaimed: &[BlockId]) -> io::Result<()> {
+        if last.is_none() && unclaimed.is_empty() {
+            return Ok(());
+        }
+        let mut unlogged = BTreeSet::from_iter(unclaimed.iter().map(|send| send.hash).chain(last));
+        for entry in self.read_wallet_log()? {
+            if let LogEntry::Batched(send) | LogEntry::BatchLost(send) = entry {
+                unlogged.remove(&send.hash);
+            }
+        }
+        if !unlogged.is_empty() {
+            let is_list_whole = last.is_none_or(|last| self.guard.as_ref().is_some_and(|it| it.receives.names(last)));
+            self.lost_sales = LostSales::Batch { is_list_whole };
+            self.await_income();
+        }
+        Ok(())
+    }
+
+    /// Notes the send that she has just added to her batch. With none, the wallet log lacks nothing of any batch.
+    pub(crate) fn guard_batched(&mut self, send: Option<kestrel_lattice::Hash>) {
+        if let Some(guard) = &mut self.guard {
+            guard.record.batched = send;
+        }
+    }
+
+    /// See [`Guard::lost_batch`].
+    pub(crate) fn lost_batch(&self) -> &[BlockId] {
+        self.guard.as_ref().map_or(&[], |guard| &guard.lost_batch)
+    }
+
+    fn update_guarded_batch(&mut self) {
+        let (Some(guard), Some(account)) = (&mut self.guard, &self.account) else { return };
+        let is_back = |send: &BlockId| {
+            let payment = self.role.view().payment(send);
+            payment.is_some_and(|it| it.claimed_at.is_some() || it.judgement.is_final && it.judgement.moved == 0)
+        };
+        guard.lost_batch.retain(|send| !is_back(send));
+        if guard.written != guard.record || guard.logged != account.owner.last_logged() {
+            // She signs no receive of a lost batch's send that has moved nothing, so another restore would forget that loss.
+            let is_unclaimed_loss = |send: &&BlockId| {
+                let view = self.role.view();
+                let is_unclaimed = view.payment(send).is_some_and(|it| it.claimed_at.is_none());
+                is_unclaimed && is_back(send) && view.owing(send).owed > 0
+            };
+            let batch = account.owner.batch();
+            let losses = guard.receives.batch.iter().filter(|send| !batch.contains(send)).filter(is_unclaimed_loss);
+            guard.receives.batch = guard.lost_batch.iter().chain(batch).chain(losses).copied().collect();
+        }
+    }
+
+    /// Whether the wallet log's last block is a later one than the guard's.
+    fn is_logged_after(&mut self, logged: BlockId, guarded: Option<BlockId>) -> io::Result<bool> {
+        let Some(guarded) = guarded else { return Ok(true) };
+        if guarded == logged || guarded.seq < logged.seq && self.role.view().holds(&guarded) {
+            return Ok(guarded != logged);
+        }
+        // Sequence numbers do not say, since she goes on from a lower one after a branch of hers has lost.
+        let (entries, network) = (self.read_wallet_log()?, self.role.network());
+        Ok(entries.iter().any(|entry| matches!(entry, LogEntry::Signed { block, .. } if network.id(block) == guarded)))
+    }
+
+    /// Begins the wait for the guard's checkpoint, if the data folder lacks that. Call it again after a new ledger key.
+    pub(crate) fn await_guarded_finality(&mut self) {
+        if let (Some(guard), Some(account)) = (&self.guard, &mut self.account)
+            && guard.is_ahead
+        {
+            account.earlier_finality.guarded_root = guard.record.finality.checkpoint_in(self.role.network());
+        }
+    }
+
+    /// The owner has chosen not to wait for the guard's checkpoint. The next flush takes that back to the data folder's.
+    pub(crate) fn overrule_guarded_finality(&mut self) {
+        if let Some(guard) = &mut self.guard {
+            guard.is_ahead = false;
+        }
+    }
+
+    /// Signs again the receives that only the guard knows of. They are the very same blocks, so that is no fork.
+    ///
+    /// It waits until she has compared her chain, since her key may have gone on from the same parent on another phone.
+    pub(crate) fn restore_guarded_receives(&mut self) {
+        let (Some(guard), Some(later)) = (&self.guard, self.owner().and_then(|owner| owner.later_block())) else {
+            return;
+        };
+        let (Some(Readiness::MissingBlocks), Some(head)) = (self.readiness(), self.role.view().head()) else { return };
+        let blocks = guard.receives.between(self.role.network(), head, later);
+        if blocks.is_empty() {
+            return;
+        }
+        for block in blocks {
+            let signature = self.cx.identity.key.sign_block(&self.role.network().id(&block));
+            // Like any block that comes back, it shows that the disk is old, and its send may be missing.
+            self.role.insert_own_run(&self.cx, &Run::of_block(block, signature), RunSource::Neighbour);
+        }
+        self.role.finish_inserting(None);
+        if self.role.view().holds(&later) {
+            tracing::info!(block = ?later, "the owner's last receives have been restored from the guard");
+            self.poll_earlier_finality();
+            self.sleep.has_news = true;
+            self.cx.clock.wake_after(Timer::NextSlice);
+        }
+    }
+
+    /// Records the last block in the wallet log, which is durable by then. Call it before that block leaves.
+    pub(crate) fn update_guard(&mut self) {
+        if self.guard.is_none() || self.cx.failure.is_some() {
+            return;
+        }
+        self.update_guarded_batch();
+        if let (Some(guard), Some(light)) = (&self.guard, self.role.serving_light_mut()) {
+            light.raise_finality_serial(guard.record.finality_serial);
+        }
+        let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), self.checkpoint_in_folder());
+        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
+        if let Some(block) = logged
+            && guard.logged != logged
+        {
+            (guard.logged, guard.record.block) = (logged, logged);
+            guard.receives.end_in(&*self.role.view(), block);
+        }
+        if let Err(error) = guard.save(network)
+            && guard.lacks_sale_or_block()
+        {
+            // That must not leave, and nothing else would hold it back.
+            self.cx.note_sync(Err(io::Error::new(error.kind(), format!("cannot write the guard: {error}"))));
+            return;
+        }
+
+        let is_beyond_folder = guard.record.finality.checkpoint_in(network) > in_folder;
+        guard.is_ahead &= is_beyond_folder;
+        // An overrule, a new ledger key or the end of a stand-in has left the folder behind, and it is no old one.
+        if is_beyond_folder && !guard.is_ahead {
+            self.keep_final();
+        }
+    }
+
+    /// Records the device's finality, which is durable by then. No client is told of it unless this succeeds.
+    pub(crate) fn guard_finality(&mut self) -> bool {
+        let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
+        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return true };
+        let guarded = guard.record.finality.checkpoint_in(network);
+        if guarded < shown || guarded > in_folder && !guard.is_ahead {
+            guard.record.finality = Finality::at(network, shown);
+        }
+        if let Some(wallet) = self.role.wallet() {
+            guard.record.finality_serial = guard.record.finality_serial.max(wallet.finality_serial());
+        }
+        guard.save(network).is_ok()
+    }
+
+    /// Whether the last write of the guard has failed. The owner then signs and accepts nothing, and each flush tries again.
+    pub(crate) fn is_guard_unwritable(&self) -> bool {
+        self.guard.as_ref().is_some_and(|guard| guard.is_unwritable)
+    }
+
+    /// The last checkpoint on which an answer of this role can rest.
+    fn checkpoint_shown(&self) -> u64 {
+        let counted = self.full().map_or(0, |full| full.lattice.last_checkpoint().0);
+        let light = self.role.light().or_else(|| self.full()?.serving_stand_in());
+        counted.max(light.map_or(0, |light| light.root_of_finality))
+    }
+
+    /// The last checkpoint that the data folder knows of, in the log of either role or of a stand-in.
+    fn checkpoint_in_folder(&self) -> u64 {
+        let root = self.role.wallet().and_then(|wallet| wallet.root()).map_or(0, |root| root.number);
+        self.checkpoint_shown().max(root).max(self.role.other_role().awaited(self.role.network()))
+    }
+}
+
+impl<D: Disk> Guard<D> {
+    fn lacks_sale_or_block(&self) -> bool {
+        (self.written.block, self.written.batched) != (self.record.block, self.record.batched)
+    }
+
+    /// Brings the file up to date.
+    fn save(&mut self, network: &Network) -> io::Result<()> {
+        if self.written == self.record && !self.is_unwritable {
+            return Ok(());
+        }
+        let receives = if self.is_unwritable || self.lacks_sale_or_block() { Some(&self.receives) } else { None };
+        let result = self.file.write(network, &self.record, receives);
+        match &result {
+            Ok(()) => self.written = self.record,
+            Err(_) if self.is_unwritable => {}
+            Err(error) => tracing::error!("cannot write the guard, so nothing is signed or called final: {error}"),
+        }
+        self.is_unwritable = result.is_err();
+        result
+    }
+}
+
+/// The latest of what a guard's own file and its other ones say.
+fn merge(network: &Network, owner: kestrel_lattice::Address, own: &[u8], others: &[Vec<u8>]) -> (Record, Receives) {
+    let (mut record, mut receives) = file::decode(network, owner, own).unwrap_or_default();
+    let digest = network.subject(&others.concat());
+    if record.merged == digest {
+        return (record, receives);
+    }
+    record.merged = digest;
+    for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, owner, bytes)) {
+        record.finality = record.finality.max(other.finality);
+        record.finality_serial = record.finality_serial.max(other.finality_serial);
+        if other.block > record.block {
+            (record.block, receives) = (other.block, other_receives);
+        }
+    }
+    (record, receives)
+}
