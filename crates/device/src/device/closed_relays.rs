@@ -12,7 +12,7 @@ use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
-use crate::device::links::Neighbour;
+use crate::context::Neighbour;
 use crate::device::revocation::{signer_of, tell_standing};
 use crate::{Device, GatewayMessage, Message, Offence};
 
@@ -48,7 +48,7 @@ impl<D: Disk> Device<D> {
         (known.route, known.is_told) = (None, false);
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
         self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
-        self.standings.link_up(peer, address, self.cx.identity.address());
+        self.node.standings.link_up(peer, address, self.cx.identity.address());
         self.cx.router.link_up(peer, address);
         self.cx.relay.link_up(peer, address);
         self.circuits.switch.link_up(peer, address);
@@ -63,9 +63,11 @@ impl<D: Disk> Device<D> {
             Message::Light(light) if is_relayed(&light) && !signer_of(&light).is_some_and(|it| self.is_closed(&it)) => {
                 return self.receive_for_light_wallets(peer, light, bytes);
             }
-            Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
-            Message::Winners(message) => return self.standings.hear_winners(&self.role, peer, message),
-            Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => self.hear_gateway_message(peer, recorded),
+            Message::Standings(message) => return self.node.standings.hear(&mut self.node.role, peer, message),
+            Message::Winners(message) => return self.node.standings.hear_winners(&self.node.role, peer, message),
+            Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => {
+                self.node.hear_gateway_message(&mut self.cx, peer, recorded)
+            }
             Message::Restart { .. } => self.hang_up(peer),
             _ => {}
         }
@@ -77,7 +79,7 @@ impl<D: Disk> Device<D> {
         for (peer, address) in Vec::from_iter(self.cx.closed_links.iter().map(|(peer, link)| (*peer, link.address))) {
             let known = self.closed_relays.keys.entry(address).or_default();
             if !known.is_told {
-                known.is_told = tell_standing(&self.role, &mut self.cx, peer, &address);
+                known.is_told = tell_standing(&self.node.role, &mut self.cx, peer, &address);
             }
             let route = self.review_closed_route(peer, address);
             if self.cx.router.heard(peer) != route.as_ref() {

@@ -14,8 +14,8 @@ impl<D: Disk> Device<D> {
         let own = Vec::from_iter(self.cx.actions.extract_if(.., |action| matches!(action, Action::Send(FLOOR, _))));
         for action in own {
             if let Action::Send(_, crate::Message::Light(Message::FloodedReport(key, report))) = action {
-                let (minute, cx) = (self.ledger_minute(), &mut self.cx);
-                if let Some(by) = cx.floor.check_answer(self.role.network(), None, key, &report, minute) {
+                let (minute, cx) = (self.node.ledger_minute(), &mut self.cx);
+                if let Some(by) = cx.floor.check_answer(self.node.role.network(), None, key, &report, minute) {
                     cx.floor.pass_back(&cx.clock, None, key, by, &report);
                 }
             }
@@ -26,28 +26,31 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn hear_flooded_report(&mut self, peer: Peer, key: SlotKey, mut report: Box<Report>) {
         self.check_handover(&mut report);
-        let minute = self.ledger_minute();
+        let minute = self.node.ledger_minute();
         let is_hers = key.asker == self.cx.identity.address();
-        if is_hers && let Some(wallet) = self.role.asking_wallet() {
+        if is_hers && let Some(wallet) = self.node.role.asking_wallet() {
             wallet.overhear_report(&self.cx.clock, &report);
             self.take_received(Default::default());
         }
-        let Some(by) = self.cx.floor.check_answer(self.role.network(), Some(peer), key, &report, minute) else {
+        let Some(by) = self.cx.floor.check_answer(self.node.role.network(), Some(peer), key, &report, minute) else {
             return;
         };
 
         // As on a route, no full node passes back an answer that names an earlier head than it holds.
         let (signer, head_query) = (report.signed.key, self.cx.floor.head_query(key));
-        let Some(report) = self.correct_head_report(peer, head_query, report) else { return };
+        let Some(report) = self.wallet.correct_head_report(&mut self.node, &mut self.cx, peer, head_query, report)
+        else {
+            return;
+        };
         let from = if report.signed.key == signer { Some(peer) } else { None };
         self.cx.floor.pass_back(&self.cx.clock, from, key, by, &report);
 
-        if is_hers && let AnyRole::Full(full) = &mut self.role {
+        if is_hers && let AnyRole::Full(full) = &mut self.node.role {
             full.hear_flooded_report(&self.cx, &report);
         }
         if is_hers && key.purpose == Purpose::Head {
-            self.hear_head_report(peer, &report);
-        } else if is_hers && let Some(wallet) = self.role.asking_wallet() {
+            self.wallet.hear_head_report(&mut self.node, &mut self.cx, peer, &report);
+        } else if is_hers && let Some(wallet) = self.node.role.asking_wallet() {
             let answer = Answer { report, destination: by };
             let received = wallet.hear_flooded_report(&self.cx.clock, self.cx.address_of(peer), answer);
             self.take_received(received);

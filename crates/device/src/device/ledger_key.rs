@@ -18,51 +18,36 @@ use crate::Device;
 use crate::node::any_role::AnyRole;
 
 /// What the device last saw of its role.
+#[derive(Default)]
 pub(crate) struct Alarm {
     is_raised: bool,
-    ledger_keys: u32,
     /// The latest link from a ledger key that has been replaced. It is no neighbour.
     pub replaced_ledger: Option<Peer>,
 }
 
-impl Alarm {
-    pub fn new(ledger_keys: u32) -> Self {
-        Self { is_raised: false, ledger_keys, replaced_ledger: None }
-    }
-}
-
 impl<D: Disk> Device<D> {
-    /// The number that the ledger is known to have signed twice, until the agency names a new key.
-    pub fn equivocation(&self) -> Option<u64> {
-        self.role.equivocation()
-    }
-
     /// Begins every link, so that a peer knows the new key before it meets anything that the key has signed.
     pub(crate) fn tell_ledger_key(&mut self, peer: Peer) {
-        if let Some(checkpoint) = self.role.network().handover().cloned() {
+        if let Some(checkpoint) = self.node.role.network().handover().cloned() {
             self.cx.send(peer, gossip::Message::Checkpoints(vec![checkpoint]));
         }
     }
 
     /// Passes on the proof of an equivocation, where one end is a light wallet. Between full nodes gossip does so.
     pub(crate) fn tell_equivocation(&mut self, peer: Peer) {
-        if self.role.equivocation().is_some() && self.cx.exchange.has_link(peer) {
-            self.cx.send(peer, gossip::Message::Checkpoints(self.role.proof_of_equivocation()));
+        if self.node.role.equivocation().is_some() && self.cx.exchange.has_link(peer) {
+            self.cx.send(peer, gossip::Message::Checkpoints(self.node.role.proof_of_equivocation()));
         }
-    }
-
-    pub(crate) fn has_unheeded_ledger_key(&self) -> bool {
-        self.alarm.ledger_keys != self.role.ledger_keys()
     }
 
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
         if self.is_admitting() {
-            self.sync_signed();
+            self.wallet.sync_signed(&mut self.cx);
         }
-        if let AnyRole::Full(full) = &mut self.role {
+        if let AnyRole::Full(full) = &mut self.node.role {
             full.follow_next_network(&mut self.cx);
         }
-        let equivocation = self.role.equivocation();
+        let equivocation = self.node.role.equivocation();
         if let Some(number) = equivocation
             && !self.alarm.is_raised
         {
@@ -76,26 +61,26 @@ impl<D: Disk> Device<D> {
         }
         self.alarm.is_raised = equivocation.is_some();
 
-        if !self.has_unheeded_ledger_key() {
+        if !self.node.has_unheeded_ledger_key() {
             return Ok(());
         }
-        self.alarm.ledger_keys = self.role.ledger_keys();
-        tracing::warn!(ledger = %self.role.network().ledger().address(), "the agency has named a new ledger key");
+        self.node.heeded_ledger_keys = self.node.role.ledger_keys();
+        tracing::warn!(ledger = %self.node.role.network().ledger().address(), "the agency has named a new ledger key");
         // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
         let links = self.end_epochs();
-        if let Some(account) = &mut self.account {
+        if let Some(account) = &mut self.wallet.account {
             account.earlier_finality.follow_key_rotation();
         }
         // A light wallet has dropped the blocks that its void leaves stood for. Only her wallet log has those.
         // A full node may have dropped blocks too, which the owner's history must then forget.
-        let has_dropped_blocks = match &mut self.role {
+        let has_dropped_blocks = match &mut self.node.role {
             AnyRole::Light(_) => true,
             AnyRole::Full(full) => full.forget_void_blocks() || full.serving_stand_in().is_some(),
         };
         if has_dropped_blocks {
-            self.open_account()?;
+            self.wallet.open_account(&mut self.node, &mut self.cx)?;
         }
-        self.await_guarded_finality();
+        self.wallet.await_guarded_finality(&self.node);
         links.into_iter().for_each(|(link, key)| self.restart_link(link, key));
         Ok(())
     }

@@ -1,17 +1,12 @@
 //! The neighbours, limits on one key's links, and bans. Every link takes memory while it lasts, and between full nodes
 //! it starts with a reconciliation.
 
-use std::time::Duration;
-
-use kestrel_lattice::{Address, PublicKey};
-use kestrel_light::Destination;
+use kestrel_lattice::PublicKey;
 use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
-use kestrel_wallet::Witnessing;
 
-use crate::node::gateways::GatewayLink;
-use crate::wallet::own_chain;
-use crate::{Action, Context, Device};
+use crate::context::Neighbour;
+use crate::{Action, Device};
 
 /// Two devices may dial each other, each at two addresses.
 const LINKS_A_CONTACT: u32 = 4;
@@ -22,84 +17,21 @@ const LINKS_A_KEY: usize = 3 * LINKS_A_CONTACT as usize;
 /// A key that has offended must wait for so many refills before it links up again.
 const BAN_REFILLS: u64 = 32;
 
-/// The device at the other end of one link.
-pub(crate) struct Neighbour {
-    pub key: PublicKey,
-    pub address: Address,
-    /// Whether it has said that it is a light wallet.
-    pub is_light: bool,
-    pub linked_at: Duration,
-    pub heard_at: Option<Duration>,
-    pub head_exchange: own_chain::HeadExchange,
-    pub witnessing: Witnessing,
-    pub gateway: GatewayLink,
-    pub room: crate::node::room::RoomExchange,
-    pub repeats_told: kestrel_light::Repeats,
-    pub repeats_heard: kestrel_light::Repeats,
-}
-
-impl Neighbour {
-    pub fn new(key: PublicKey, linked_at: Duration) -> Self {
-        let (head_exchange, witnessing, gateway, room, repeats_told, repeats_heard) = Default::default();
-        Self {
-            key,
-            address: key.address(),
-            is_light: false,
-            linked_at,
-            heard_at: None,
-            head_exchange,
-            witnessing,
-            gateway,
-            room,
-            repeats_told,
-            repeats_heard,
-        }
-    }
-}
-
 pub(crate) fn meter() -> Meter {
     Meter::new(LINK_UPS, Timer::LinkUpRefill.period())
-}
-
-impl<D> Context<D> {
-    /// The other end of a link, whether that is a neighbour or a [closed relay](crate::device::closed_relays).
-    fn other_end(&self, peer: Peer) -> &Neighbour {
-        self.neighbours.get(&peer).unwrap_or_else(|| &self.closed_links[&peer])
-    }
-
-    pub(crate) fn other_end_mut(&mut self, peer: Peer) -> Option<&mut Neighbour> {
-        self.neighbours.get_mut(&peer).or(self.closed_links.get_mut(&peer))
-    }
-
-    /// The best node to which the other end of any link has claimed a route.
-    pub(crate) fn best_claimed_route(&self) -> Option<Destination> {
-        self.neighbours.values().chain(self.closed_links.values()).filter_map(|it| it.head_exchange.best_route).min()
-    }
-
-    pub(crate) fn address_of(&self, peer: Peer) -> Address {
-        self.other_end(peer).address
-    }
-
-    pub(crate) fn is_light(&self, peer: Peer) -> bool {
-        self.other_end(peer).is_light
-    }
-
-    pub(crate) fn neighbour(&mut self, peer: Peer) -> &mut Neighbour {
-        self.other_end_mut(peer).expect("no other link is heard")
-    }
 }
 
 impl<D: Disk> Device<D> {
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
         let address = key.address();
-        self.sleep.has_news = true;
+        self.cx.has_news = true;
         self.refused.remove(&address);
         if !self.accepts_link(&key) {
             return self.cx.actions.push(Action::Close(peer));
         }
         // A replaced ledger is told so, and is not heard. Closing its link at once could lose the message.
-        if self.role.network().is_replaced_ledger(&key) {
+        if self.node.role.network().is_replaced_ledger(&key) {
             self.cx.actions.extend(self.alarm.replaced_ledger.replace(peer).map(Action::Close));
             return self.tell_ledger_key(peer);
         }
@@ -114,34 +46,34 @@ impl<D: Disk> Device<D> {
     pub(crate) fn add_neighbour(&mut self, peer: Peer, key: PublicKey) {
         let address = key.address();
         self.cx.neighbours.insert(peer, Neighbour::new(key, self.cx.clock.now()));
-        self.role.link_up(&mut self.cx, peer);
+        self.node.role.link_up(&mut self.cx, peer);
         if !peer.is_circuit() {
-            self.write_offs.link_up(&mut self.cx, peer);
-            self.standings.link_up(peer, address, self.cx.identity.address());
+            self.node.write_offs.link_up(&mut self.cx, peer);
+            self.node.standings.link_up(peer, address, self.cx.identity.address());
             self.cx.router.link_up(peer, address);
             self.cx.shortcuts.link_up(peer, address);
             self.cx.relay.link_up(peer, address);
             self.cx.floor.link_up(&self.cx.clock, peer, address);
             self.circuits.switch.link_up(peer, address);
-            if self.role.has_owner()
+            if self.node.role.has_owner()
                 && let Some(greeting) = self.cx.start_up.greeting(&self.cx.clock)
             {
                 self.cx.send(peer, crate::Message::JustStarted(greeting));
             }
         }
-        self.request_head(peer);
+        self.wallet.request_head(&self.node, &mut self.cx, peer);
     }
 
     /// A link has gone down.
     pub fn link_down(&mut self, link: Peer) {
         let peer = self.restarts.remove(link);
-        self.sleep.has_news = true;
-        self.note_departing_gateway(peer);
+        self.cx.has_news = true;
+        self.node.note_departing_gateway(&self.cx, peer);
         self.cx.neighbours.remove(&peer);
         self.cx.closed_links.remove(&peer);
         self.tip_check.link_down(peer);
         self.dismissed.link_down(peer);
-        self.standings.link_down(peer);
+        self.node.standings.link_down(peer);
         self.alarm.replaced_ledger.take_if(|link| *link == peer);
         self.cx.router.link_down(&self.cx.clock, peer);
         self.cx.shortcuts.link_down(&self.cx.clock, peer);
@@ -151,8 +83,8 @@ impl<D: Disk> Device<D> {
         self.circuits.switch.link_down(peer);
         self.circuits.close_link(peer);
         self.cx.promises.retain(|promise| !matches!(promise, Action::Send(to, _) if *to == peer));
-        self.role.link_down(&mut self.cx, peer);
-        if let Some(account) = &mut self.account {
+        self.node.role.link_down(&mut self.cx, peer);
+        if let Some(account) = &mut self.wallet.account {
             account.owner.link_down(peer);
         }
     }

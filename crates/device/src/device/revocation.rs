@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Lattice};
+use kestrel_lattice::Address;
 use kestrel_light::Message as LightMessage;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
@@ -74,24 +74,12 @@ pub(crate) fn signer_of(message: &LightMessage) -> Option<Address> {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether this device knows an account to be closed, from its blocks or from a standing. Either carries the agency's order.
-    /// A full node treats a key that was enrolled beyond its kiosk's quota in the same way.
-    pub fn is_closed(&self, account: &Address) -> bool {
-        let is_stopped = |lattice: &Lattice<_>| lattice.is_closed(account) || lattice.is_beyond_quota(account);
-        self.standings().is_closed(account) || self.lattice_if_full().is_some_and(is_stopped)
-    }
-
-    /// The same for its owner's account. It then signs nothing, and enrols nobody.
-    pub fn is_owner_closed(&self) -> bool {
-        self.owner().is_some_and(|owner| self.is_closed(&owner.address()))
-    }
-
     pub(crate) fn dismiss_closed_neighbours(&mut self) {
         let closed = self.cx.neighbours.iter().filter(|(_, neighbour)| self.is_closed(&neighbour.address));
         for (peer, address) in Vec::from_iter(closed.map(|(peer, neighbour)| (*peer, neighbour.address))) {
             self.link_down(peer);
             self.dismissed.add(&mut self.cx, peer, address);
         }
-        self.dismissed.poll(&self.role, &mut self.cx);
+        self.dismissed.poll(&self.node.role, &mut self.cx);
     }
 }

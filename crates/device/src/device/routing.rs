@@ -23,11 +23,6 @@ impl<D: Disk> Device<D> {
         self.cx.router.route()
     }
 
-    /// Whether it is a full node with a certificate that has not expired, and is fit to answer light wallets.
-    pub fn is_certified(&self) -> bool {
-        self.full().is_some_and(|full| full.is_certified())
-    }
-
     /// The bytes for a message of [`Device::flush`]. They are fewer than [`crate::Message::encode`] gives, but every message that
     /// goes on this link must then be encoded here, in order.
     pub fn encode(&mut self, link: Peer, message: &crate::Message) -> Vec<u8> {
@@ -36,18 +31,18 @@ impl<D: Disk> Device<D> {
             crate::Message::Restart { .. } => neighbour.repeats_told = Repeats::default(),
             crate::Message::Light(light) => {
                 if let Some(shorter) = neighbour.repeats_told.shorten(light) {
-                    return crate::Message::Light(shorter).encode_packed(self.role.network());
+                    return crate::Message::Light(shorter).encode_packed(self.node.role.network());
                 }
             }
             _ => {}
         }
-        message.encode_packed(self.role.network())
+        message.encode_packed(self.node.role.network())
     }
 
     pub(crate) fn poll_routes(&mut self) {
-        let ability = self.role.ability(&self.cx);
+        let ability = self.node.role.ability(&self.cx);
         let routes = self.cx.router.poll(&self.cx.clock, ability);
-        let offer = match &mut self.role {
+        let offer = match &mut self.node.role {
             AnyRole::Full(full) => full.review_shortcut(&mut self.cx),
             AnyRole::Light(_) => Ability::default(),
         };
@@ -67,14 +62,14 @@ impl<D: Disk> Device<D> {
 
         // Such a ledger puts off head queries, perhaps for days. An owner who heard its heartbeats would wait for its answer.
         let is_silent = self.has_gone_back_in_time();
-        let last_checkpoint = self.full().map_or(0, |full| full.lattice.last_checkpoint().0);
-        let is_starting = self.full().is_some_and(|full| full.is_starting_ledger(&self.cx));
+        let last_checkpoint = self.node.full().map_or(0, |full| full.lattice.last_checkpoint().0);
+        let is_starting = self.node.full().is_some_and(|full| full.is_starting_ledger(&self.cx));
         let own = if is_starting { Some(Destination::Ledger) } else { ability.destination };
         let cx = &mut self.cx;
         let route = cx.router.route().filter(|_| cx.router.answers());
         cx.floor.set_own(&cx.clock, own, route.map(|route| route.destination).or(ability.destination));
         if !is_silent {
-            cx.floor.review_heartbeat(&cx.clock, self.role.network(), last_checkpoint);
+            cx.floor.review_heartbeat(&cx.clock, self.node.role.network(), last_checkpoint);
         }
     }
 
@@ -93,7 +88,7 @@ impl<D: Disk> Device<D> {
             cx.clock.note_crowd();
         }
         let routers = Routers { route: &mut cx.router, shortcut: &mut cx.shortcuts };
-        for Arrived { peer, label, hops_left, query } in cx.relay.poll(&cx.clock, self.role.network(), routers) {
+        for Arrived { peer, label, hops_left, query } in cx.relay.poll(&cx.clock, self.node.role.network(), routers) {
             self.offer_query(peer, label, hops_left, query);
             self.cx.clock.wake_after(Timer::NextSlice);
         }
@@ -111,7 +106,7 @@ impl<D: Disk> Device<D> {
         match message {
             Message::ShortReport(_) => {}
             Message::Hello(hello) => self.hear_hello(peer, &hello),
-            Message::Root(root) => self.role.hear_root(peer, root),
+            Message::Root(root) => self.node.role.hear_root(peer, root),
             Message::Route(route) => self.hear_route(peer, route),
             Message::BrokenLink(link) => self.cx.router.hear_broken_link(&self.cx.clock, peer, link),
             Message::Shortcut(shortcut) => {
@@ -126,8 +121,8 @@ impl<D: Disk> Device<D> {
                 }
             }
             Message::Renewal(signer, renewal) => {
-                if self.cx.relay.hear_renewal(&self.cx.clock, self.role.network(), peer, signer, &renewal)
-                    && let Some(wallet) = self.role.asking_wallet()
+                if self.cx.relay.hear_renewal(&self.cx.clock, self.node.role.network(), peer, signer, &renewal)
+                    && let Some(wallet) = self.node.role.asking_wallet()
                 {
                     wallet.hear_renewal(&self.cx.clock, &renewal);
                 }
@@ -144,40 +139,40 @@ impl<D: Disk> Device<D> {
             Message::Report(label, report) => self.hear_report(peer, label, report),
             Message::Distances(distances) => self.cx.floor.hear_distances(&self.cx.clock, peer, distances),
             Message::Heartbeat(heartbeat) => {
-                self.cx.floor.hear_heartbeat(&self.cx.clock, self.role.network(), peer, heartbeat);
+                self.cx.floor.hear_heartbeat(&self.cx.clock, self.node.role.network(), peer, heartbeat);
             }
             Message::FloodedQuery(flooded) => {
-                let heard = self.cx.floor.hear_query(&self.cx.clock, self.role.network(), peer, flooded);
+                let heard = self.cx.floor.hear_query(&self.cx.clock, self.node.role.network(), peer, flooded);
                 heard.map_err(|_| Offence::FloodedQuery)?;
             }
             Message::FloodedReport(key, report) => self.hear_flooded_report(peer, key, report),
             Message::Offer(items) => {
                 self.cx.exchange.hear_offer(peer, &items);
-                if let AnyRole::Light(light) = &mut self.role {
+                if let AnyRole::Light(light) = &mut self.node.role {
                     let from = self.cx.address_of(peer);
                     light.wallet.hear_offer(&self.cx.clock, &mut self.cx.exchange, (peer, from), &items);
-                } else if let Some(stand_in) = self.role.stand_in() {
+                } else if let Some(stand_in) = self.node.role.stand_in() {
                     stand_in.hear_offer(&self.cx, peer, &items);
                 }
             }
             Message::Circuit(id, cell) => {
-                let can_end = self.full().is_some_and(|full| full.is_serving()) && !self.is_owner_closed();
+                let can_end = self.node.full().is_some_and(|full| full.is_serving()) && !self.is_owner_closed();
                 self.circuits.switch.hear(&self.cx.clock, &self.cx.router, peer, id, cell, can_end);
                 self.take_circuit_events();
             }
             Message::Want(want) => {
                 self.cx.exchange.hear_want(peer, want);
-                self.give_settled_blocks(peer, want);
-                if let AnyRole::Light(light) = &mut self.role {
+                self.wallet.give_settled_blocks(&self.node, &mut self.cx, peer, want);
+                if let AnyRole::Light(light) = &mut self.node.role {
                     let from = self.cx.address_of(peer);
                     light.wallet.hear_want(&self.cx.clock, &mut self.cx.exchange, (peer, from), want.item);
-                } else if let Some(stand_in) = self.role.stand_in() {
+                } else if let Some(stand_in) = self.node.role.stand_in() {
                     stand_in.hear_want(&self.cx, peer, want);
                 }
             }
-            Message::Room(room) => self.hear_room(peer, room),
+            Message::Room(room) => self.node.hear_room(&mut self.cx, peer, room),
             Message::Errands(kind, errands) => {
-                if let AnyRole::Light(light) = &mut self.role {
+                if let AnyRole::Light(light) = &mut self.node.role {
                     light.wallet.hear_errands(&self.cx.clock, self.cx.address_of(peer), kind, errands);
                 }
             }
@@ -196,18 +191,18 @@ impl<D: Disk> Device<D> {
     }
 
     fn hear_hello(&mut self, peer: Peer, hello: &Hello) {
-        let has_light_end = hello.is_light || matches!(self.role, AnyRole::Light(_));
+        let has_light_end = hello.is_light || matches!(self.node.role, AnyRole::Light(_));
         if !has_light_end || self.cx.exchange.has_link(peer) {
             return;
         }
         self.cx.neighbour(peer).is_light = hello.is_light;
         self.cx.exchange.link_up(peer, self.cx.address_of(peer), hello.is_light);
-        if let Some(account) = &mut self.account
+        if let Some(account) = &mut self.wallet.account
             && hello.is_light
         {
             account.owner.note_light(peer);
         }
-        self.role.greet(&mut self.cx, peer, hello);
+        self.node.role.greet(&mut self.cx, peer, hello);
         self.tell_equivocation(peer);
     }
 
@@ -215,75 +210,78 @@ impl<D: Disk> Device<D> {
     fn offer_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>) -> Option<Box<Query>> {
         let links = usize::from(u8::MAX - hops_left) + 1;
         let arrival = Arrival { peer, neighbour: self.cx.address_of(peer), label, links, way: query.way };
-        self.role.take_query(&mut self.cx, arrival, query)
+        self.node.role.take_query(&mut self.cx, arrival, query)
     }
 
     fn cancel_query(&mut self, peer: Peer, label: u32) {
-        self.role.cancel_query(peer, label);
+        self.node.role.cancel_query(peer, label);
         self.cx.relay.hear_cancel(peer, label);
     }
 
     /// Follows the new ledger key that a report may bring.
     pub(crate) fn check_handover(&mut self, report: &mut Report) {
         if let Some(checkpoint) = &report.handover {
-            self.role.follow_key_rotation(&mut self.cx, checkpoint);
+            self.node.role.follow_key_rotation(&mut self.cx, checkpoint);
         }
         // Any relay may have put anything there, and only what has been checked is passed on.
-        report.set_handover(self.role.network());
+        report.set_handover(self.node.role.network());
     }
 
     fn hear_report(&mut self, peer: Peer, label: u32, mut report: Box<Report>) {
         self.check_handover(&mut report);
-        let is_for_head = self.hear_head_report(peer, &report);
+        let is_for_head = self.wallet.hear_head_report(&mut self.node, &mut self.cx, peer, &report);
         let head_query = self.cx.relay.head_query(label);
-        let Some(report) = self.correct_head_report(peer, head_query, report) else { return };
+        let Some(report) = self.wallet.correct_head_report(&mut self.node, &mut self.cx, peer, head_query, report)
+        else {
+            return;
+        };
 
-        let (minute, cx) = (self.ledger_minute(), &mut self.cx);
-        if let Some(wallet) = self.role.asking_wallet() {
+        let (minute, cx) = (self.node.ledger_minute(), &mut self.cx);
+        if let Some(wallet) = self.node.role.asking_wallet() {
             wallet.overhear_report(&cx.clock, &report);
         }
         let routers = Routers { route: &mut cx.router, shortcut: &mut cx.shortcuts };
-        let answer = cx.relay.hear_report(&cx.clock, self.role.network(), routers, (peer, label), report, minute);
-        if let (Some(answer), Some(account)) = (&answer, &mut self.account) {
-            _ = account.owner.look_for_signature(&*self.role.view(), &answer.report.evidence);
+        let answer = cx.relay.hear_report(&cx.clock, self.node.role.network(), routers, (peer, label), report, minute);
+        if let (Some(answer), Some(account)) = (&answer, &mut self.wallet.account) {
+            _ = account.owner.look_for_signature(&*self.node.role.view(), &answer.report.evidence);
         }
-        let Some(wallet) = self.role.asking_wallet() else { return };
+        let Some(wallet) = self.node.role.asking_wallet() else { return };
         let Some(answer) = answer.filter(|_| !is_for_head) else { return self.take_received(Received::default()) };
         let signed = answer.report.signed.clone();
         let received = wallet.hear_report(&cx.clock, (peer, cx.address_of(peer)), answer);
         self.take_received(received);
-        self.route_settled_blocks(&signed);
+        self.wallet.route_settled_blocks(&mut self.node, &mut self.cx, &signed);
     }
 
     /// Tells the owner what a report has brought to her light wallet.
     pub(crate) fn take_received(&mut self, received: Received) {
-        let Some(wallet) = self.role.asking_wallet() else { return };
+        let Some(wallet) = self.node.role.asking_wallet() else { return };
         // A stand-in may hold that block while she still reads a lattice that lacks it.
-        if let (Some(head), Some(account)) = (wallet.certified_head(), &mut self.account) {
-            account.owner.note_certified_block(&*self.role.view(), head);
+        if let (Some(head), Some(account)) = (wallet.certified_head(), &mut self.wallet.account) {
+            account.owner.note_certified_block(&*self.node.role.view(), head);
         }
-        self.note_own_blocks(&received.evidence);
+        self.wallet.note_own_blocks(&mut self.node, &self.cx, &received.evidence);
         for (id, node) in received.confirmed {
-            self.note_confirmed(id, node);
+            self.wallet.note_confirmed(&self.node, &mut self.cx, id, node);
         }
     }
 
     fn hear_supply(&mut self, peer: Peer, item: &Item, evidence: Evidence) -> Result<(), Offence> {
         let last_run = evidence.runs.iter().rfind(|run| run.account == item.account() && run.proof.is_some());
-        let page_end = last_run.and_then(|run| run.last_id(self.role.network()).ok());
+        let page_end = last_run.and_then(|run| run.last_id(self.node.role.network()).ok());
         let conflict = if let Item::Conflict(conflict) = item { Some((conflict, evidence.clone())) } else { None };
-        let verified = match (self.cx.exchange.hear_supply(peer, item, page_end), &mut self.role) {
+        let verified = match (self.cx.exchange.hear_supply(peer, item, page_end), &mut self.node.role) {
             (Some(is_needed), role) => role.hear_supply(&mut self.cx, peer, item, is_needed, evidence)?,
             (None, AnyRole::Full(full)) => {
                 full.hear_supply_for_stand_in(&mut self.cx, peer, (item, page_end), evidence)?
             }
             (None, AnyRole::Light(_)) => return Ok(()),
         };
-        self.note_own_blocks(&verified);
+        self.wallet.note_own_blocks(&mut self.node, &self.cx, &verified);
         if let Some((conflict, proof)) = conflict
             && !verified.runs().is_empty()
         {
-            self.note_proved_conflict(&verified);
+            self.node.note_proved_conflict(&self.cx, &verified);
             self.expedite_conflict(peer, conflict, proof);
         }
         Ok(())

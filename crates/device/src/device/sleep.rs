@@ -11,28 +11,11 @@ use kestrel_wallet::View;
 
 use crate::Device;
 
+#[derive(Default)]
 pub(crate) struct Sleep {
-    /// Something has happened since the last flush.
-    pub has_news: bool,
-    /// The same for messages that only [pass through](crate::device::transit).
-    pub has_transit: bool,
-    /// See [`Device::await_callers`].
-    pub callers_due_at: Duration,
     /// How many blocks a full node held after the last flush.
     blocks: u32,
     follow_up_at: Option<Duration>,
-}
-
-impl Sleep {
-    pub fn new() -> Self {
-        Self { has_news: true, has_transit: false, callers_due_at: Duration::ZERO, blocks: 0, follow_up_at: None }
-    }
-
-    /// Makes the next flush a whole one.
-    pub fn count_transit_as_news(&mut self) {
-        self.has_news |= self.has_transit;
-        self.has_transit = false;
-    }
 }
 
 impl<D: Disk> Device<D> {
@@ -56,22 +39,22 @@ impl<D: Disk> Device<D> {
 
     /// A resting peer may link up again as late as this, and be the only one with the owner's last block. She signs nothing sooner.
     pub fn await_callers(&mut self, until: Duration) {
-        self.sleep.callers_due_at = until;
+        self.cx.callers_due_at = until;
     }
 
     /// Grows with each payment from or to a light wallet's owner. A check may begin with one, so the links must wake.
     pub fn payments_seen(&self) -> u32 {
-        self.role.wallet().map_or(0, |wallet| wallet.view().next_number())
+        self.node.role.wallet().map_or(0, |wallet| wallet.view().next_number())
     }
 
     /// Whether its links may rest when nobody uses it. The ledger's never do.
     pub fn may_rest(&self) -> bool {
-        self.role.has_owner() && self.unsaved() == 0
+        self.node.role.has_owner() && self.unsaved() == 0
     }
 
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.
     pub fn wake_at(&self) -> Option<Duration> {
-        if self.sleep.has_news || self.sleep.has_transit || self.has_new_work() {
+        if self.cx.has_news || self.cx.has_transit || self.has_new_work() {
             return Some(self.cx.clock.now());
         }
         self.next_timer()
@@ -84,36 +67,37 @@ impl<D: Disk> Device<D> {
     /// Whether there is nothing to do but to pass messages on.
     pub(crate) fn has_only_transit(&self, now: Duration) -> bool {
         let is_due = self.next_timer().is_some_and(|at| at <= now);
-        let has_more = self.sleep.has_news || is_due || !self.cx.is_sound();
-        self.sleep.has_transit && !has_more
+        let has_more = self.cx.has_news || is_due || !self.cx.is_sound();
+        self.cx.has_transit && !has_more
     }
 
     /// Whether a light wallet's last flush has earned one more. That costs less at once than after a wake-up of its own.
     pub(crate) fn follows_up_at_once(&self) -> bool {
-        self.sleep.follow_up_at.is_some() && self.role.light().is_some()
+        self.sleep.follow_up_at.is_some() && self.node.role.light().is_some()
     }
 
     /// A flush begins, and will book its wake-ups afresh.
     pub(crate) fn wake(&mut self, now: Duration) {
-        self.sleep.count_transit_as_news();
+        self.cx.count_transit_as_news();
         let clock = &mut self.cx.clock;
         clock.advance(now);
-        self.sleep.has_news |= clock.wake_at().is_some_and(|at| at <= clock.now());
+        self.cx.has_news |= clock.wake_at().is_some_and(|at| at <= clock.now());
         clock.clear();
     }
 
     /// A flush ends.
     pub(crate) fn fall_asleep(&mut self) {
-        let was_active = self.sleep.has_news || !self.cx.actions.is_empty() || self.has_new_work();
+        let was_active = self.cx.has_news || !self.cx.actions.is_empty() || self.has_new_work();
         let follow_up_at = if was_active { Some(self.cx.clock.now() + Timer::FollowUp.period()) } else { None };
-        let blocks = self.full().map_or(0, |full| full.lattice.len());
-        self.sleep = Sleep { has_news: false, blocks, follow_up_at, ..self.sleep };
+        let blocks = self.node.full().map_or(0, |full| full.lattice.len());
+        self.sleep = Sleep { blocks, follow_up_at };
+        self.cx.has_news = false;
         if self.cx.storage_full {
             self.cx.clock.wake_after(Timer::Retry);
         }
     }
 
     fn has_new_work(&self) -> bool {
-        self.full().is_some_and(|full| full.has_jobs() || full.lattice.len() != self.sleep.blocks)
+        self.node.full().is_some_and(|full| full.has_jobs() || full.lattice.len() != self.sleep.blocks)
     }
 }

@@ -21,6 +21,7 @@ use kestrel_light::Distances;
 use kestrel_store::{Disk, RecordLog};
 use kestrel_sync::{Peer, Timer, gossip};
 
+use crate::GatewayAnswer;
 use crate::{Device, GatewayMessage, Message, SettlementState};
 
 /// The file in which a ledger records the rival that has stopped it.
@@ -118,7 +119,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_unchecked(&mut self, link: Peer, bytes: &[u8]) {
-        self.sleep.has_news = true;
+        self.cx.has_news = true;
         let peer = self.restarts.peer_of(link);
         let UncheckedLink { key, mut answer, .. } = self.tip_check.links[&peer];
         let mut is_kept = true;
@@ -131,13 +132,13 @@ impl<D: Disk> Device<D> {
             }
             (Some(Message::Gateway(GatewayMessage::WantUnanchored)), _) if !self.tip_check.links[&peer].has_had_unanchored => {
                 self.tip_check.links.entry(peer).and_modify(|link| link.has_had_unanchored = true);
-                self.hear_want_unanchored(peer);
+                self.node.hear_want_unanchored(&mut self.cx, peer);
             }
             // It shows that the ledger has lost checkpoints, and this link may not last.
             (Some(Message::Light(kestrel_light::Message::Root(root))), Stage::Comparing { tip, .. })
                 if root.number > tip =>
             {
-                self.role.hear_root(peer, root);
+                self.node.role.hear_root(peer, root);
             }
             (Some(Message::Gossip(gossip::Message::Tip { number, hash })), Stage::Comparing { tip, .. })
                 // It may have had that checkpoint from another process of the ledger since it answered.
@@ -206,7 +207,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn compare_checkpoints(&mut self, tip: u64, checkpoints: &[Checkpoint]) {
-        if checkpoints.iter().any(|checkpoint| self.role.follow_key_rotation(&mut self.cx, checkpoint)) {
+        if checkpoints.iter().any(|checkpoint| self.node.role.follow_key_rotation(&mut self.cx, checkpoint)) {
             self.tip_check.stage = Stage::Over;
             return;
         }
@@ -253,6 +254,19 @@ impl<D: Disk> Device<D> {
              the agency must name a new ledger key"
         );
         self.cx.failure.get_or_insert(io::Error::other(advice));
+    }
+
+    /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
+    ///
+    /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
+    /// never reach the ledger again. The light wallet at the near end answers for it. A gateway that has left still counts
+    /// until a [report](Device::set_settlement) lists it.
+    pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
+        let me = self.cx.identity.address();
+        let linked = self.cx.neighbours.keys().filter_map(|peer| self.node.gateway_at(&self.cx, *peer));
+        let unchecked = self.tip_check.gateways().filter(move |gateway| *gateway != me).map(|gateway| (gateway, None));
+        let departed = self.node.full().and_then(|full| full.departed_gateways());
+        linked.chain(unchecked).chain(departed.into_iter().flat_map(|departed| departed.0.clone()))
     }
 }
 

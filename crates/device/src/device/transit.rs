@@ -14,9 +14,9 @@ impl<D: Disk> Device<D> {
     /// Whether this is a light wallet, and the message is no concern of its owner's.
     pub(crate) fn is_in_transit(&self, message: &Message) -> bool {
         match message {
-            _ if self.role.light().is_none() => false,
+            _ if self.node.role.light().is_none() => false,
             Message::Light(message) => self.is_relayed(message),
-            Message::Note(NoteMessage::Relayed(tag, step)) => self.notes.is_relayed(*tag, step),
+            Message::Note(NoteMessage::Relayed(tag, step)) => self.wallet.notes.is_relayed(*tag, step),
             _ => false,
         }
     }
@@ -28,7 +28,7 @@ impl<D: Disk> Device<D> {
             Light::Report(label, report) => {
                 let owner = self.cx.identity.address();
                 let names_owner = report.signed.confirmation.head.is_some_and(|head| head.account == owner);
-                let has_other_key = report.handover.as_deref() != self.role.network().handover();
+                let has_other_key = report.handover.as_deref() != self.node.role.network().handover();
                 !names_owner && !has_other_key && self.cx.relay.is_only_relayed(*label)
             }
             _ => false,
@@ -42,8 +42,8 @@ impl<D: Disk> Device<D> {
         self.poll_routes();
         self.poll_relay();
         self.send_on_circuits();
-        self.sleep.has_transit = false;
-        self.sleep.has_news |= self.relay_state() != before;
+        self.cx.has_transit = false;
+        self.cx.has_news |= self.relay_state() != before;
         self.restarts.rename(&mut self.cx.actions);
         std::mem::take(&mut self.cx.actions)
     }

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use crate::message::gateway::{EncodedRoster, GatewayList, GatewayMessage, MOST_GATEWAYS};
 use crate::node::any_role::AnyRole;
 use crate::node::rivals::SentRivals;
-use crate::{Device, Halt};
+use crate::{Context, Halt, Node};
 
 /// The file in which a gateway keeps its copy of the ledger's list.
 pub const GATEWAYS_FILE: &str = "gateways.log";
@@ -71,7 +71,7 @@ pub(crate) struct GatewayLink {
 /// The gateways whose links have ended before the settlement has listed them. That looks only once an interval, and a
 /// shorter link is enough to fetch checkpoints.
 #[derive(Default)]
-pub(crate) struct DepartedGateways(BTreeMap<Address, Option<GatewayAnswer>>);
+pub(crate) struct DepartedGateways(pub BTreeMap<Address, Option<GatewayAnswer>>);
 
 impl DepartedGateways {
     pub fn add(&mut self, gateway: Address, answer: Option<GatewayAnswer>) {
@@ -84,50 +84,37 @@ impl DepartedGateways {
     }
 }
 
-impl<D: Disk> Device<D> {
-    /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
-    ///
-    /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
-    /// never reach the ledger again. The light wallet at the near end answers for it. A gateway that has left still counts
-    /// until a [report](Device::set_settlement) lists it.
-    pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
-        let me = self.cx.identity.address();
-        let linked = self.cx.neighbours.keys().filter_map(|peer| self.gateway_at(*peer));
-        let unchecked = self.tip_check.gateways().filter(move |gateway| *gateway != me).map(|gateway| (gateway, None));
-        let departed = self.full().and_then(|full| full.departed_gateways());
-        linked.chain(unchecked).chain(departed.into_iter().flat_map(|departed| departed.0.clone()))
-    }
-
+impl<D: Disk> Node<D> {
     /// Call this before a link is forgotten.
-    pub(crate) fn note_departing_gateway(&mut self, peer: Peer) {
-        if let Some((gateway, answer)) = self.gateway_at(peer)
+    pub(crate) fn note_departing_gateway(&mut self, cx: &Context<D>, peer: Peer) {
+        if let Some((gateway, answer)) = self.gateway_at(cx, peer)
             && let Some(full) = self.full_mut()
         {
             full.add_departed_gateway(gateway, answer);
         }
     }
 
-    fn gateway_at(&self, peer: Peer) -> Option<(Address, Option<GatewayAnswer>)> {
-        let neighbour = self.cx.neighbours.get(&peer)?;
+    pub(crate) fn gateway_at(&self, cx: &Context<D>, peer: Peer) -> Option<(Address, Option<GatewayAnswer>)> {
+        let neighbour = cx.neighbours.get(&peer)?;
         let has_tip = self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
         let is_node = neighbour.is_light || neighbour.gateway.answer.is_some() || has_tip;
-        if !is_node || peer.is_circuit() || neighbour.address == self.cx.identity.address() {
+        if !is_node || peer.is_circuit() || neighbour.address == cx.identity.address() {
             return None;
         }
         Some((neighbour.address, neighbour.gateway.answer.clone()))
     }
 
-    pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {
+    pub(crate) fn hear_gateway_message(&mut self, cx: &mut Context<D>, peer: Peer, message: GatewayMessage) {
         let is_listening = self.settlement().is_some_and(|report| report.is_listening);
-        let is_full = self.cx.storage_full;
-        let neighbour = self.cx.neighbour(peer);
+        let is_full = cx.storage_full;
+        let neighbour = cx.neighbour(peer);
         let (is_from_ledger, link) = (neighbour.key == *self.role.network().ledger(), &mut neighbour.gateway);
         match message {
             GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
-            GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
+            GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(cx, entries.into_iter().collect()),
             GatewayMessage::Roster(roster) if is_from_ledger => link.unsaved_roster = Some(roster),
             GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
-            GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(peer, number),
+            GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(cx, peer, number),
             GatewayMessage::Halt(halt) if is_from_ledger => link.halt = halt,
             GatewayMessage::Recorded(number) if number > link.recorded => {
                 (link.recorded, link.record_asked_at) = (number, None);
@@ -138,32 +125,30 @@ impl<D: Disk> Device<D> {
                 merge(&mut answer.list, list);
                 answer.roster = roster.or(answer.roster.take());
             }
-            GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(peer),
-            GatewayMessage::Unanchored(chains) if !self.role.has_owner() => {
-                _ = self.role.admit(&mut self.cx, peer, chains)
-            }
-            GatewayMessage::Unanchored(chains) if is_from_ledger => self.pass_on_unanchored(peer, &chains),
-            GatewayMessage::WantSignature(id) if is_from_ledger => self.send_signature(peer, id),
-            GatewayMessage::Signature(evidence) => self.take_signature(peer, evidence),
-            GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(&mut self.cx, peer, chain),
+            GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(cx, peer),
+            GatewayMessage::Unanchored(chains) if !self.role.has_owner() => _ = self.role.admit(cx, peer, chains),
+            GatewayMessage::Unanchored(chains) if is_from_ledger => self.pass_on_unanchored(cx, peer, &chains),
+            GatewayMessage::WantSignature(id) if is_from_ledger => self.send_signature(cx, peer, id),
+
+            GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(cx, peer, chain),
             _ => {}
         }
     }
 
-    pub(crate) fn poll_gateways(&mut self) {
+    pub(crate) fn poll_gateways(&mut self, cx: &mut Context<D>) {
         if self.settlement().is_some() {
-            self.poll_as_ledger();
-            self.ask_gateways_for_signatures();
-            self.poll_unanchored();
+            self.poll_as_ledger(cx);
+            self.ask_gateways_for_signatures(cx);
+            self.poll_unanchored(cx);
         } else {
-            self.poll_as_gateway();
-            self.ask_for_unanchored();
+            self.poll_as_gateway(cx);
+            self.ask_for_unanchored(cx);
         }
     }
 
     /// On the ledger, asks a gateway to record the last checkpoint, for which a message on a circuit through it waits.
-    pub(crate) fn ask_to_record(&mut self, peer: Peer) {
-        let (number, cx) = (self.lattice().last_checkpoint().0, &mut self.cx);
+    pub(crate) fn ask_to_record(&self, cx: &mut Context<D>, peer: Peer) {
+        let number = self.lattice().last_checkpoint().0;
         let Some(link) = cx.neighbours.get_mut(&peer).or(cx.closed_links.get_mut(&peer)).map(|it| &mut it.gateway)
         else {
             return;
@@ -175,11 +160,11 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn poll_as_ledger(&mut self) {
+    fn poll_as_ledger(&self, cx: &mut Context<D>) {
         let AnyRole::Full(full) = &self.role else { return };
         let Some(report) = full.settlement() else { return };
-        let (halt, mut due) = (self.halt(), Vec::new());
-        for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
+        let (halt, mut due) = (self.halt(cx), Vec::new());
+        for (&peer, neighbour) in cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
             let link = &mut neighbour.gateway;
             if link.told != report.gateways {
                 let news = news(&link.told, &report.gateways);
@@ -196,23 +181,23 @@ impl<D: Disk> Device<D> {
             }
             if !report.is_listening {
                 (link.asked_at, link.answer) = (None, None);
-            } else if link.asked_at.is_none_or(|at| self.cx.clock.expired(Timer::AskGateways, at)) {
+            } else if link.asked_at.is_none_or(|at| cx.clock.expired(Timer::AskGateways, at)) {
                 due.push((peer, GatewayMessage::Ask { with_list: link.answer.is_none() }));
-                link.asked_at = Some(self.cx.clock.now());
-                self.cx.clock.wake_after(Timer::AskGateways);
+                link.asked_at = Some(cx.clock.now());
+                cx.clock.wake_after(Timer::AskGateways);
             }
         }
-        self.cx.send_all(due);
+        cx.send_all(due);
     }
 
-    fn poll_as_gateway(&mut self) {
+    fn poll_as_gateway(&self, cx: &mut Context<D>) {
         // The rest of a bundle may have later checkpoints.
         let may_answer = !self.is_admitting();
         let mut unsaved = GatewayList::new();
         let (mut questions, mut rosters) = (Vec::new(), Vec::new());
-        for (&peer, neighbour) in &mut self.cx.neighbours {
+        for (&peer, neighbour) in &mut cx.neighbours {
             let link = &mut neighbour.gateway;
-            if !self.cx.storage_full {
+            if !cx.storage_full {
                 merge(&mut unsaved, std::mem::take(&mut link.unsaved));
                 rosters.extend(link.unsaved_roster.take());
             }
@@ -221,18 +206,18 @@ impl<D: Disk> Device<D> {
             }
         }
         for roster in rosters {
-            self.keep_roster(&roster);
+            self.keep_roster(cx, &roster);
         }
         if unsaved.is_empty() && questions.is_empty() {
             return;
         }
         let has_use_for_list = !unsaved.is_empty() || questions.iter().any(|(_, with_list)| *with_list);
-        let list = if has_use_for_list { self.update_list(unsaved) } else { GatewayList::new() };
-        let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed()) };
+        let list = if has_use_for_list { self.update_list(cx, unsaved) } else { GatewayList::new() };
+        let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed(cx)) };
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
-            let roster = if with_list { self.read_for_ledger(ROSTER_FILE) } else { None };
-            self.cx.send(peer, GatewayMessage::Held { highest, list, roster });
+            let roster = if with_list { self.read_for_ledger(cx, ROSTER_FILE) } else { None };
+            cx.send(peer, GatewayMessage::Held { highest, list, roster });
         }
     }
 
@@ -243,40 +228,40 @@ impl<D: Disk> Device<D> {
         root.max(pending).max(lattice.last_checkpoint().0)
     }
 
-    fn highest_relayed(&mut self) -> u64 {
-        self.read_for_ledger(RELAYED_FILE).unwrap_or(0)
+    fn highest_relayed(&self, cx: &mut Context<D>) -> u64 {
+        self.read_for_ledger(cx, RELAYED_FILE).unwrap_or(0)
     }
 
     /// If the disk is full it says nothing, and the ledger asks again.
-    fn record_relayed(&mut self, peer: Peer, number: u64) {
-        if number <= self.highest_relayed() || self.save_for_ledger(RELAYED_FILE, &number) {
-            self.cx.send(peer, GatewayMessage::Recorded(number));
+    fn record_relayed(&self, cx: &mut Context<D>, peer: Peer, number: u64) {
+        if number <= self.highest_relayed(cx) || self.save_for_ledger(cx, RELAYED_FILE, &number) {
+            cx.send(peer, GatewayMessage::Recorded(number));
         }
     }
 
     /// A ledger on an old disk may give an earlier roster than the one that is kept.
-    fn keep_roster(&mut self, roster: &EncodedRoster) {
-        let kept = self.read_for_ledger::<EncodedRoster>(ROSTER_FILE);
-        if kept.is_none_or(|kept| kept.serial < roster.serial) && !self.save_for_ledger(ROSTER_FILE, roster) {
+    fn keep_roster(&self, cx: &mut Context<D>, roster: &EncodedRoster) {
+        let kept = self.read_for_ledger::<EncodedRoster>(cx, ROSTER_FILE);
+        if kept.is_none_or(|kept| kept.serial < roster.serial) && !self.save_for_ledger(cx, ROSTER_FILE, roster) {
             tracing::error!("cannot save the roster of the ledger's notaries");
         }
     }
 
     /// What a file holds for the present ledger key.
-    fn read_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str) -> Option<T> {
+    fn read_for_ledger<T: Serialize + DeserializeOwned>(&self, cx: &mut Context<D>, file: &str) -> Option<T> {
         let ledger = self.role.network().ledger().address();
-        let records = RecordLog::read::<(Address, T)>(&mut self.cx.disk, file).ok()?.sound;
+        let records = RecordLog::read::<(Address, T)>(&mut cx.disk, file).ok()?.sound;
         records.into_iter().find(|(key, _)| *key == ledger).map(|(_, value)| value)
     }
 
     /// Replaces that, and says whether the new value is durable.
-    fn save_for_ledger<T: Serialize + DeserializeOwned>(&mut self, file: &str, value: &T) -> bool {
+    fn save_for_ledger<T: Serialize + DeserializeOwned>(&self, cx: &mut Context<D>, file: &str, value: &T) -> bool {
         let record = (self.role.network().ledger().address(), value);
-        let opened = RecordLog::open::<(Address, T)>(&mut self.cx.disk, file.into());
-        match opened.map(|(mut log, _)| log.replace(&mut self.cx.disk, &[record])) {
+        let opened = RecordLog::open::<(Address, T)>(&mut cx.disk, file.into());
+        match opened.map(|(mut log, _)| log.replace(&mut cx.disk, &[record])) {
             Ok(Ok(())) => true,
             Ok(Err(ReplaceError::Fatal(error))) => {
-                self.cx.note_sync(Err(error));
+                cx.note_sync(Err(error));
                 false
             }
             _ => false,
@@ -284,21 +269,20 @@ impl<D: Disk> Device<D> {
     }
 
     /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.
-    fn update_list(&mut self, entries: GatewayList) -> GatewayList {
+    fn update_list(&self, cx: &mut Context<D>, entries: GatewayList) -> GatewayList {
         let ledger = self.role.network().ledger().address();
-        let (mut log, records) =
-            match RecordLog::open::<(Address, GatewayList)>(&mut self.cx.disk, GATEWAYS_FILE.into()) {
-                Ok(opened) => opened,
-                Err(error) => {
-                    tracing::error!("cannot read the list of the ledger's gateways: {error}");
-                    return entries;
-                }
-            };
+        let (mut log, records) = match RecordLog::open::<(Address, GatewayList)>(&mut cx.disk, GATEWAYS_FILE.into()) {
+            Ok(opened) => opened,
+            Err(error) => {
+                tracing::error!("cannot read the list of the ledger's gateways: {error}");
+                return entries;
+            }
+        };
         let saved = records.into_iter().find(|(key, _)| *key == ledger).map(|(_, list)| list).unwrap_or_default();
         let mut list = saved.clone();
         merge(&mut list, entries);
         if list != saved
-            && let Err(error) = log.replace(&mut self.cx.disk, &[(ledger, &list)])
+            && let Err(error) = log.replace(&mut cx.disk, &[(ledger, &list)])
         {
             tracing::error!("cannot save the list of the ledger's gateways: {error}");
         }

@@ -17,8 +17,8 @@ use crate::node::other_role;
 use crate::node::role::{NewPayments, Role};
 use crate::node::role_files::{ReadLog, log_name, read_log};
 use crate::node::room;
-use crate::wallet::witness;
-use crate::{Context, Device, Message, Offence};
+use crate::node::witness;
+use crate::{Context, Message, Node, Offence};
 
 pub(crate) struct Light<D: Disk> {
     pub wallet: LightWallet,
@@ -49,7 +49,7 @@ struct BundleRelay<D: Disk> {
     lattice: Lattice<MemoryStore>,
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// The light wallet, if it is one.
     pub fn light_wallet(&self) -> Option<&LightWallet> {
         Some(&self.role.light()?.wallet)

@@ -14,7 +14,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer, Timer};
 use kestrel_wallet::{Keep, Order, Refusal};
 
-use crate::Device;
+use crate::{Context, Node};
 
 /// A payer may take a quarter of a payee's free room. While half is free, a proof of this fraction of the room always fits.
 const SURE_FRACTION: usize = 8;
@@ -47,25 +47,25 @@ impl RoomExchange {
 }
 
 /// The payer's side.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Refuses an order if its payee says that she has no room for the proof, or is too far behind to use it.
     /// A light payee's silence stops no payment. Any other's answer is awaited for as long as its link lasts, since a slow
     /// no looks like silence, and a payee can hold up only payments to itself.
-    pub(crate) fn check_room(&mut self, order: &Order) -> Result<(), Refusal> {
-        let route = self.cx.router.route();
-        if self.cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
+    pub(crate) fn check_room(&self, cx: &mut Context<D>, order: &Order) -> Result<(), Refusal> {
+        let route = cx.router.route();
+        if cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
             return Ok(());
         }
         let has_leaves = self.role.wallet().is_some_and(|wallet| wallet.held().last_root() > 0);
         // A neighbour that has said nothing yet may be a full node that is cut off.
-        let may_lack_proof = |peer: Peer| self.cx.is_light(peer) || has_leaves && self.cx.may_be_cut_off(peer);
+        let may_lack_proof = |peer: Peer| cx.is_light(peer) || has_leaves && cx.may_be_cut_off(peer);
         // A dead link lingers for some seconds, so the newest is asked.
-        let mut neighbours = self.cx.neighbours.iter().rev();
+        let mut neighbours = cx.neighbours.iter().rev();
         let Some((&peer, _)) = neighbours.find(|(peer, it)| it.address == order.to && may_lack_proof(**peer)) else {
             return Ok(());
         };
-        let payee = self.cx.neighbours.get_mut(&peer).expect("it was just found");
-        let (clock, cents) = (&self.cx.clock, order.amount.cents());
+        let payee = cx.neighbours.get_mut(&peer).expect("it was just found");
+        let (clock, cents) = (&cx.clock, order.amount.cents());
         let is_awaited = |answer: Option<bool>| answer.is_none() && !payee.is_light;
         let is_recent = |at: Duration| clock.now() < at + Timer::RoomAnswer.period();
         payee.room.questions.retain(|_, (at, answer)| is_awaited(*answer) || is_recent(*at));
@@ -78,40 +78,40 @@ impl<D: Disk> Device<D> {
         }
         match payee.room.questions.get(&cents) {
             Some((_, Some(false))) if payee.is_light => return Err(Refusal::PayeeHasNoRoom),
-            Some((_, Some(false))) => return Err(self.show_chain(peer)),
+            Some((_, Some(false))) => return Err(self.show_chain(cx, peer)),
             Some((_, None)) if !payee.is_light => return Err(Refusal::Checking),
             Some((at, None)) if !clock.expired(Timer::RoomQuestion, *at) => return Err(Refusal::Checking),
             Some(_) => return Ok(()),
             None => {}
         }
         let is_unsure = payee.room.is_theirs_low || !payee.is_light;
-        let sure_bytes = if is_unsure { 0 } else { self.cx.config.light_proved_bytes / SURE_FRACTION };
+        let sure_bytes = if is_unsure { 0 } else { cx.config.light_proved_bytes / SURE_FRACTION };
         let Some(head) = self.role.view().head() else { return Ok(()) };
-        let Some(mut spans) = self.role.proof_spans(&self.cx.config, head, cents, sure_bytes) else { return Ok(()) };
-        if let (Some(wallet), false) = (self.role.wallet(), self.cx.is_light(peer)) {
+        let Some(mut spans) = self.role.proof_spans(&cx.config, head, cents, sure_bytes) else { return Ok(()) };
+        if let (Some(wallet), false) = (self.role.wallet(), cx.is_light(peer)) {
             require_settled_sources(wallet, &mut spans);
         }
 
-        let now = self.cx.clock.now();
-        self.cx.neighbour(peer).room.questions.insert(cents, (now, None));
-        self.cx.send(peer, Message::Room(Room::Question(cents, spans)));
-        self.sleep.has_news = true;
+        let now = cx.clock.now();
+        cx.neighbour(peer).room.questions.insert(cents, (now, None));
+        cx.send(peer, Message::Room(Room::Question(cents, spans)));
+        cx.has_news = true;
         Err(Refusal::Checking)
     }
 
     /// Asks a full payee that has said no for a receipt of her last block, so that it fetches her chain. Returns why she
     /// may not pay yet.
-    fn show_chain(&mut self, peer: Peer) -> Refusal {
+    fn show_chain(&self, cx: &mut Context<D>, peer: Peer) -> Refusal {
         let Some(head) = self.role.view().head() else { return Refusal::NotReady };
-        if let Some((shown, at)) = self.cx.neighbour(peer).room.shown_head
+        if let Some((shown, at)) = cx.neighbour(peer).room.shown_head
             && shown == head
         {
-            let has_had_time = self.cx.clock.expired(Timer::RoomQuestion, at);
+            let has_had_time = cx.clock.expired(Timer::RoomQuestion, at);
             return if has_had_time { Refusal::PayeeIsBehind } else { Refusal::Checking };
         }
-        self.cx.neighbour(peer).room.shown_head = Some((head, self.cx.clock.now()));
-        self.cx.send(peer, kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::default() }));
-        self.sleep.has_news = true;
+        cx.neighbour(peer).room.shown_head = Some((head, cx.clock.now()));
+        cx.send(peer, kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::default() }));
+        cx.has_news = true;
         Refusal::Checking
     }
 }
@@ -197,21 +197,21 @@ pub(crate) fn proof_spans(
 }
 
 /// Either side.
-impl<D: Disk> Device<D> {
-    pub(crate) fn hear_room(&mut self, peer: Peer, room: Room) {
+impl<D: Disk> Node<D> {
+    pub(crate) fn hear_room(&self, cx: &mut Context<D>, peer: Peer, room: Room) {
         match room {
-            Room::IsLow(is_low) => self.cx.neighbour(peer).room.is_theirs_low = is_low,
+            Room::IsLow(is_low) => cx.neighbour(peer).room.is_theirs_low = is_low,
             Room::Question(cents, spans) => {
-                let payer = self.cx.address_of(peer);
+                let payer = cx.address_of(peer);
                 let has_room = match self.role.wallet() {
                     Some(wallet) => wallet.has_room_for(&payer, &spans),
                     None => could_judge(self.lattice(), &payer, cents, &spans),
                 };
-                self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
+                cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
             }
             Room::Answer(cents, has_room) => {
-                let now = self.cx.clock.now();
-                if let Some(question) = self.cx.neighbour(peer).room.questions.get_mut(&cents) {
+                let now = cx.clock.now();
+                if let Some(question) = cx.neighbour(peer).room.questions.get_mut(&cents) {
                     *question = (now, Some(has_room));
                 }
             }
@@ -219,13 +219,13 @@ impl<D: Disk> Device<D> {
     }
 
     /// A light wallet tells its neighbours when its room becomes low, and when it no longer is.
-    pub(crate) fn tell_room(&mut self) {
+    pub(crate) fn tell_room(&self, cx: &mut Context<D>) {
         let Some(wallet) = self.light_wallet() else { return };
-        let is_low = wallet.usage().proved > self.cx.config.light_proved_bytes / 2;
-        let untold = self.cx.neighbours.iter().filter(|(_, it)| it.room.is_ours_low != is_low).map(|(peer, _)| *peer);
+        let is_low = wallet.usage().proved > cx.config.light_proved_bytes / 2;
+        let untold = cx.neighbours.iter().filter(|(_, it)| it.room.is_ours_low != is_low).map(|(peer, _)| *peer);
         for peer in Vec::from_iter(untold) {
-            self.cx.neighbour(peer).room.is_ours_low = is_low;
-            self.cx.send(peer, Message::Room(Room::IsLow(is_low)));
+            cx.neighbour(peer).room.is_ours_low = is_low;
+            cx.send(peer, Message::Room(Room::IsLow(is_low)));
         }
     }
 }

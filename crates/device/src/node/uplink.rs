@@ -8,7 +8,7 @@ use kestrel_sync::gossip;
 
 use crate::message::is_short;
 use crate::node::full::Full;
-use crate::{Action, Context, Device, GatewayMessage, Halt, Message, SettlementReport, SettlementState};
+use crate::{Action, Context, GatewayMessage, Halt, Message, Node, SettlementReport, SettlementState};
 
 /// A link between a gateway and the ledger, seen from either end.
 #[derive(Debug, Clone, Copy)]
@@ -66,17 +66,17 @@ pub(crate) fn put_runs_ahead_of_pieces<D: Disk>(full: &Full<D>, cx: &mut Context
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Why nothing can become final, if that is so. A gateway may be linked to two ledger processes, and one is enough.
-    pub fn halt(&self) -> Option<Halt> {
+    pub fn halt(&self, cx: &Context<D>) -> Option<Halt> {
         if let Some(report) = self.settlement() {
-            return Halt::of_ledger(report, self.cx.storage_full);
+            return Halt::of_ledger(report, cx.storage_full);
         }
         if self.equivocation().is_some() {
             return Some(Halt::Equivocation);
         }
         let mut halt = Halt::NoUplink;
-        for neighbour in self.cx.neighbours.values().filter(|neighbour| neighbour.key == *self.network().ledger()) {
+        for neighbour in cx.neighbours.values().filter(|neighbour| neighbour.key == *self.network().ledger()) {
             halt = neighbour.gateway.halt?;
         }
         Some(halt)
@@ -88,10 +88,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// The uplinks that are up.
-    pub fn uplinks(&self) -> impl Iterator<Item = Uplink> {
-        let (ledger, me) = (self.network().ledger(), &self.cx.identity);
-        self.cx.neighbours.iter().filter_map(move |(peer, neighbour)| {
-            let (full, silent_for) = (self.full()?, self.cx.clock.now().saturating_sub(neighbour.heard_at?));
+    pub fn uplinks(&self, cx: &Context<D>) -> impl Iterator<Item = Uplink> {
+        let (ledger, me) = (self.network().ledger(), &cx.identity);
+        cx.neighbours.iter().filter_map(move |(peer, neighbour)| {
+            let (full, silent_for) = (self.full()?, cx.clock.now().saturating_sub(neighbour.heard_at?));
             if neighbour.key == *ledger {
                 Some(Uplink { gateway: me.address(), silent_for, backlog: Some(full.lattice.provisional()) })
             } else if me.key.public() == *ledger {

@@ -21,7 +21,7 @@ use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::node::any_role::AnyRole;
-use crate::{Context, Device, Message, SettlementState, WriteOffMessage};
+use crate::{Context, Message, Node, SettlementState, WriteOffMessage};
 
 const FILE: &str = "write-offs.log";
 
@@ -170,7 +170,7 @@ impl WriteOffs {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Whether the network is older than debts, and this device has yet to get its write-off.
     pub fn awaits_write_off(&self) -> bool {
         self.write_offs.is_awaited(&self.role)
@@ -182,10 +182,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// On the agency's node, signs and spreads a write-off in which a person has decided some losses.
-    pub fn amend_write_off(&mut self, amended: WriteOff) {
+    pub fn amend_write_off(&mut self, cx: &mut Context<D>, amended: WriteOff) {
         if self.write_offs.stored.signed.as_ref().is_some_and(|(held, _)| amended.replaces(held)) {
-            self.write_offs.sign(&mut self.cx, &mut self.role, amended);
-            self.sleep.has_news = true;
+            self.write_offs.sign(cx, &mut self.role, amended);
+            cx.has_news = true;
         }
     }
 

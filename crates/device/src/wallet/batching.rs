@@ -9,7 +9,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{LogEntry, Order, Refusal};
 
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 #[derive(Default)]
 pub(crate) struct Calendar {
@@ -34,10 +34,10 @@ impl Calendar {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// The day for a new request of the owner's to offer. With none, it asks for the exact minute.
-    pub fn day_to_offer(&mut self) -> Option<Day> {
-        self.update_offered_day();
+    pub fn day_to_offer(&mut self, cx: &Context<D>) -> Option<Day> {
+        self.update_offered_day(cx);
         self.owner()?.offered_day()
     }
 
@@ -47,8 +47,8 @@ impl<D: Disk> Device<D> {
     }
 
     /// The cents that she has accepted and not yet claimed. They are part of her balance, though not of the rule's.
-    pub fn batched_cents(&self) -> u64 {
-        self.owner().map_or(0, |owner| owner.batched_cents(&*self.role.view()))
+    pub fn batched_cents(&self, node: &Node<D>) -> u64 {
+        self.owner().map_or(0, |owner| owner.batched_cents(&*node.role.view()))
     }
 
     /// The day that this request of a payee offers.
@@ -58,46 +58,56 @@ impl<D: Disk> Device<D> {
     }
 
     /// The day is offered only while the ledger is out of reach.
-    pub(crate) fn update_offered_day(&mut self) {
-        let destination = self.cx.router.route().map(|route| route.destination);
-        let is_cut_off = ![destination, self.cx.best_node_in_reach()].contains(&Some(Destination::Ledger));
-        let day = self.calendar.day_after(self.cx.config.offer_day_after, self.cx.clock.now());
+    pub(crate) fn update_offered_day(&mut self, cx: &Context<D>) {
+        let destination = cx.router.route().map(|route| route.destination);
+        let is_cut_off = ![destination, cx.best_node_in_reach()].contains(&Some(Destination::Ledger));
+        let day = self.calendar.day_after(cx.config.offer_day_after, cx.clock.now());
         let Some(account) = &mut self.account else { return };
         account.owner.offer_day(if is_cut_off { day } else { None });
         if account.owner.has_batch() {
-            self.cx.clock.wake_after(Timer::EndOfDay);
+            cx.clock.wake_after(Timer::EndOfDay);
         }
     }
 
     /// Claims her batch if this order needs its money. A large one takes a few calls.
-    pub(crate) fn claim_batch_for(&mut self, order: &Order) -> Result<(), Refusal> {
-        if !self.is_batch_needed_for(order) {
+    pub(crate) fn claim_batch_for(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        if !self.is_batch_needed_for(node, order) {
             return Ok(());
         }
-        self.claim_some();
-        self.sleep.has_news = true;
-        if self.may_sign() && self.is_batch_needed_for(order) { Err(Refusal::Checking) } else { Ok(()) }
+        self.claim_some(node, cx);
+        cx.has_news = true;
+        if self.may_sign(node) && self.is_batch_needed_for(node, order) { Err(Refusal::Checking) } else { Ok(()) }
     }
 
-    fn is_batch_needed_for(&mut self, order: &Order) -> bool {
-        self.account.as_mut().is_some_and(|account| account.owner.close_batch_for(&*self.role.view(), order))
+    fn is_batch_needed_for(&mut self, node: &Node<D>, order: &Order) -> bool {
+        self.account.as_mut().is_some_and(|account| account.owner.close_batch_for(&*node.role.view(), order))
     }
 
     /// Records that she has accepted a send. The send is durable first, and the entry before any client hears of it.
-    pub(crate) fn log_batched(&mut self, send: BlockId) -> Result<(), Refusal> {
+    pub(crate) fn log_batched(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        send: BlockId,
+    ) -> Result<(), Refusal> {
         if self.is_guard_unwritable() {
             return Err(Refusal::StorageFull);
         }
-        if !self.role.is_durable() {
-            self.keep_all();
+        if !node.role.is_durable() {
+            self.keep_all(node, cx);
         }
         let account = self.account.as_mut().expect("only an owner accepts");
-        if !self.cx.is_sound() || account.write(self.role.network(), LogEntry::Batched(send)).is_err() {
+        if !cx.is_sound() || account.write(node.role.network(), LogEntry::Batched(send)).is_err() {
             return Err(Refusal::StorageFull);
         }
-        (account.has_signed, self.sleep.has_news) = (true, true);
+        (account.has_signed, cx.has_news) = (true, true);
         self.guard_batched(Some(send.hash));
-        self.cx.clock.wake_after(Timer::EndOfDay);
+        cx.clock.wake_after(Timer::EndOfDay);
         Ok(())
     }
 }

@@ -1,37 +1,36 @@
 //! What a device says in a QR code, when it has no radio. The reader takes it as a link that lasts for one flush, so a code has
 //! no messages and no rules of its own.
 
-use kestrel_lattice::{Address, BlockId, PublicKey};
-use kestrel_light::{Destination, Hello, Item, Want, conflicts_digest};
+use kestrel_lattice::{Address, BlockId};
+use kestrel_light::{Destination, Item, Want};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
-use kestrel_sync::Peer;
 use kestrel_wallet::Keep;
 use kestrel_wallet::note::{Sale, SignedNote};
 
 use crate::wallet::settled_blocks::{first_page, logged_chain};
-use crate::{Device, Message, NoteMessage};
+use crate::{Context, Node, NoteMessage, Wallet};
 
 /// A code for a full node that is behind has so many of the payer's latest blocks.
 const BLOCKS_FOR_FULL_NODE: u16 = 64;
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// One of the owner's payments, for a payee who holds nothing of its proof. None if that cannot be made now.
-    pub fn keep_for_payee(&self, id: BlockId) -> Option<Keep> {
-        let (want, most_bytes) = (Want { item: Item::Payment(id), known: None }, self.cx.config.proof_bytes);
-        let evidence = match self.role.wallet() {
+    pub fn keep_for_payee(&self, node: &Node<D>, cx: &Context<D>, id: BlockId) -> Option<Keep> {
+        let (want, most_bytes) = (Want { item: Item::Payment(id), known: None }, cx.config.proof_bytes);
+        let evidence = match node.role.wallet() {
             Some(wallet) => want.evidence(wallet.held(), most_bytes),
-            None => self.full()?.supply(&want, most_bytes)?,
+            None => node.full()?.supply(&want, most_bytes)?,
         };
         if evidence.is_empty() { None } else { Some(Keep { id, evidence }) }
     }
 
     /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
-    pub fn checkpoint_if_cut_off(&self) -> Option<u64> {
-        if self.route().is_some_and(|route| route.destination == Destination::Ledger) {
+    pub fn checkpoint_if_cut_off(&self, node: &Node<D>, cx: &Context<D>) -> Option<u64> {
+        if cx.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
             return None;
         }
-        Some(self.lattice_if_full()?.last_checkpoint().0)
+        Some(node.lattice_if_full()?.last_checkpoint().0)
     }
 
     /// The owner has read a till's request, which may name a checkpoint.
@@ -41,8 +40,14 @@ impl<D: Disk> Device<D> {
 
     /// The blocks that lead to a payment, unless its request has shown that the payee needs none. A lattice cannot start
     /// from a leaf, and a code's reader cannot ask for more. A printed code or an address says nothing of the payee's state.
-    pub fn chain_for_payee(&mut self, id: BlockId, payee: Address) -> Option<Keep> {
-        let root = self.state_root()?.number;
+    pub fn chain_for_payee(
+        &mut self,
+        node: &Node<D>,
+        cx: &mut Context<D>,
+        id: BlockId,
+        payee: Address,
+    ) -> Option<Keep> {
+        let root = node.state_root()?.number;
         if let Some((sale, checkpoint)) = self.last_read_sale
             && sale.payee == payee
             && self.owner()?.request_of(&id) == Some(sale.request)
@@ -51,29 +56,18 @@ impl<D: Disk> Device<D> {
             return None;
         }
         // Her wallet log lacks the blocks that were settled before a lost disk.
-        if let (None, Some(full)) = (self.role.wallet(), self.full()) {
+        if let (None, Some(full)) = (node.role.wallet(), node.full()) {
             let want = Want { item: Item::Tail(id, BLOCKS_FOR_FULL_NODE), known: None };
-            return Some(Keep { id, evidence: full.supply(&want, self.cx.config.proof_bytes)? });
+            return Some(Keep { id, evidence: full.supply(&want, cx.config.proof_bytes)? });
         }
-        let (entries, after) = (self.read_wallet_log().ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE.into()));
-        let run = first_page(logged_chain(self.network(), entries, after, id))?;
+        let (entries, after) = (self.read_wallet_log(cx).ok()?, id.seq.saturating_sub(BLOCKS_FOR_FULL_NODE.into()));
+        let run = first_page(logged_chain(node.network(), entries, after, id))?;
         Some(Keep { id, evidence: Evidence::of_run(run) })
     }
 
     /// The note of one of her payments, as it goes to a payee in range.
-    pub fn note_for_payee(&self, id: &BlockId) -> Option<NoteMessage> {
-        let signed = SignedNote::sign(self.network(), &self.cx.identity.key, self.note(id)?.clone());
+    pub fn note_for_payee(&self, node: &Node<D>, cx: &Context<D>, id: &BlockId) -> Option<NoteMessage> {
+        let signed = SignedNote::sign(node.network(), &cx.identity.key, self.note(id)?.clone());
         Some(NoteMessage::Note(Box::new(signed)))
-    }
-
-    /// Begins a link to the author of a code, and hears its messages. The answers leave with the next flush.
-    ///
-    /// The author counts as a light wallet, whatever it is, since it can follow up with no gossip.
-    pub fn hear_code(&mut self, link: Peer, author: PublicKey, messages: Vec<Message>) {
-        self.link_up(link, author);
-        let hello = kestrel_light::Message::Hello(Hello { is_light: true, conflicts: conflicts_digest([]) });
-        for message in [hello.into()].iter().chain(&messages) {
-            self.receive(link, &Message::encode(message), self.cx.clock.now());
-        }
     }
 }

@@ -18,9 +18,9 @@ use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::View;
 
-use crate::Device;
 use crate::node::full::Full;
 use crate::wallet::paying::Account;
+use crate::{Context, Node, Wallet};
 
 /// What a device has learnt, since its start, of what it may have shown before.
 #[derive(Default)]
@@ -92,96 +92,96 @@ impl EarlierFinality {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Whether it may say what its owner has, and that any payment is not final. The ledger has no owner,
     /// and may unless it knows that it has gone back in time.
-    pub fn has_compared(&self) -> bool {
-        self.may_answer_look_ups() && !self.awaits_income()
+    pub fn has_compared(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        self.may_answer_look_ups(node, cx) && !self.awaits_income()
     }
 
     /// Whether it may say that a payment is unknown. That need not wait for the money of a receive that has come back, since
-    /// the receive names its send, and [`Device::look_up_payment`] never denies that.
-    pub fn may_answer_look_ups(&self) -> bool {
-        self.has_compared_chain() && !self.lacks_earlier_finality() && !self.is_behind_other_role()
+    /// the receive names its send, and [`Wallet::look_up_payment`] never denies that.
+    pub fn may_answer_look_ups(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        self.has_compared_chain(node) && !self.lacks_earlier_finality(node, cx) && !node.is_behind_other_role()
     }
 
     /// Whether its disk has been proved old, and it still lacks checkpoints by which it may have told others' balances.
-    pub fn lacks_lost_checkpoints(&self) -> bool {
-        self.account.as_ref().is_some_and(|it| it.earlier_finality.awaits_any_root()) && self.lacks_earlier_finality()
+    pub fn lacks_lost_checkpoints(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        self.account.as_ref().is_some_and(|it| it.earlier_finality.awaits_any_root())
+            && self.lacks_earlier_finality(node, cx)
     }
 
     /// Whether it is a full node, and its guard names a checkpoint that it lacks. That proves an old disk without any peer.
-    pub fn lacks_guarded_checkpoint(&self) -> bool {
-        let (Some(full), Some(account)) = (self.full(), &self.account) else { return false };
+    pub fn lacks_guarded_checkpoint(&self, node: &Node<D>) -> bool {
+        let (Some(full), Some(account)) = (node.full(), &self.account) else { return false };
         // No checkpoint counts after an equivocation.
         full.lattice.equivocation().is_none()
             && full.lattice.last_checkpoint().0 < account.earlier_finality.guarded_root
     }
 
     /// Whether it may say that this payment, which it holds, is not final.
-    pub fn may_show_provisional(&self, send: &BlockId) -> bool {
-        if self.is_behind_other_role() && (self.was_final_in_other_role(send) || !self.is_new_payment(send)) {
+    pub fn may_show_provisional(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId) -> bool {
+        if node.is_behind_other_role() && (node.was_final_in_other_role(send) || !self.is_new_payment(node, send)) {
             return false;
         }
-        if self.may_have_been_decided(send) {
+        if self.may_have_been_decided(node, cx, send) {
             return false;
         }
         let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
-        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send) && !is_unproved;
-        let has_voided_proof = self.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
-        self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
-    }
-
-    /// Whether a payment is only confirmed, and a lost disk may have had its proof. Its proved verdict is then not known.
-    pub fn has_lost_verdict(&self, send: &BlockId) -> bool {
-        self.role.wallet().is_some_and(|wallet| wallet.may_have_lost_proof(send))
+        let is_level =
+            !self.lacks_earlier_finality(node, cx) && !self.may_have_been_reopened(node, send) && !is_unproved;
+        let has_voided_proof = node.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
+        self.has_compared_chain(node) && !has_voided_proof && (is_level || self.is_new_payment(node, send))
     }
 
     /// Whether it may tell this verdict of a payment, which is the one that it has.
-    pub fn may_tell_verdict(&self, send: &BlockId, judgement: Judgement) -> bool {
-        judgement.is_final || self.may_show_provisional(send) && !self.has_lost_verdict(send) && !self.has_lost_touch()
+    pub fn may_tell_verdict(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId, judgement: Judgement) -> bool {
+        judgement.is_final
+            || self.may_show_provisional(node, cx, send)
+                && !node.has_lost_verdict(send)
+                && !self.has_lost_touch(node, cx)
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
     /// it when it became ready, and no node that has counted the repeats has since called it anything but final.
-    fn may_have_been_reopened(&self, send: &BlockId) -> bool {
-        let (Some(account), Some(wallet)) = (&self.account, self.role.wallet()) else { return false };
+    fn may_have_been_reopened(&self, node: &Node<D>, send: &BlockId) -> bool {
+        let (Some(account), Some(wallet)) = (&self.account, node.role.wallet()) else { return false };
         let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
-        let number = self.role.view().number_of(send);
+        let number = node.role.view().number_of(send);
         let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
-        let was_final = self.last_repeat() > 0 && wallet.is_reopened(send);
-        (was_final || is_judging_again && is_earlier) && !wallet.is_called_provisional(send, self.last_repeat())
+        let was_final = node.last_repeat() > 0 && wallet.is_reopened(send);
+        (was_final || is_judging_again && is_earlier) && !wallet.is_called_provisional(send, node.last_repeat())
     }
 
     /// Call it once the role has the blocks of the wallet log.
-    pub(crate) fn note_what_disk_had(&mut self) {
-        let seq = self.role.view().last_block().map_or(0, |last| last.seq);
-        let root = self.state_root().map_or(0, |root| root.number);
-        let (is_judging_again, was_empty) = (self.lacks_repeated_leaf(), seq == 0 && root == 0);
+    pub(crate) fn note_what_disk_had(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let seq = node.role.view().last_block().map_or(0, |last| last.seq);
+        let root = node.state_root().map_or(0, |root| root.number);
+        let (is_judging_again, was_empty) = (lacks_repeated_leaf(node), seq == 0 && root == 0);
         if let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account {
             (earlier.is_judging_again, earlier.has_overruled) = (is_judging_again, owner.has_overruled());
             (earlier.seq_at_start, earlier.root_at_start, earlier.was_empty) = (seq, root, was_empty);
         }
-        self.read_old_disk_record();
+        self.read_old_disk_record(node, cx);
     }
 
-    pub(crate) fn poll_earlier_finality(&mut self) {
-        let (may_sign, Some(account)) = (self.may_sign(), &self.account) else { return };
+    pub(crate) fn poll_earlier_finality(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        let (may_sign, Some(account)) = (self.may_sign(node), &self.account) else { return };
         let mut at_ready = account.earlier_finality.at_ready;
-        if !may_sign && !account.owner.has_signed() || self.is_restoring_stand_in() {
+        if !may_sign && !account.owner.has_signed() || is_restoring_stand_in(node) {
             at_ready = None;
         } else if at_ready.is_none() {
-            at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new: self.next_new() });
+            at_ready = Some(AtReady { highest_signed: node.highest_held(), first_new: next_new(node) });
         }
         if let Some(at_ready) = at_ready {
-            self.poll_other_role(at_ready.first_new);
+            self.poll_other_role(node, cx, at_ready.first_new);
         }
-        self.poll_claimed_checkpoints();
-        let (last_repeat, was_withholding) = (self.last_repeat(), self.lacks_earlier_finality());
+        self.poll_claimed_checkpoints(node, cx);
+        let (last_repeat, was_withholding) = (node.last_repeat(), self.lacks_earlier_finality(node, cx));
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
         // She has no head while there is a gap in her chain, but the blocks beyond it are stored, and the next start will have them.
         if !owner.has_signed()
-            && let Some(last) = self.role.view().last_block()
+            && let Some(last) = node.role.view().last_block()
             && last.seq > earlier.seq_at_start
         {
             (earlier.is_old_disk, earlier.seq_at_start) = (true, last.seq);
@@ -195,53 +195,53 @@ impl<D: Disk> Device<D> {
         earlier.has_signed |= owner.has_signed();
         earlier.at_ready = at_ready;
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
-        let awaited = self.root_of_first_verdicts(earlier);
+        let awaited = self.root_of_first_verdicts(node, earlier);
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
-        if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
+        if let (Some(wallet), Some(at_ready), false) = (node.role.wallet(), at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
             let is_level = wallet.certified_root() >= awaited;
-            earlier.has_verdicts =
-                has_repeats && is_level && wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+            earlier.has_verdicts = has_repeats && is_level && wallet.has_first_verdicts(&cx.clock, at_ready.first_new);
             if earlier.has_verdicts && was_withholding {
                 earlier.unproved = wallet.unproved_finals();
             }
         }
-        if let Some(wallet) = self.role.wallet_mut() {
+        if let Some(wallet) = node.role.wallet_mut() {
             wallet.await_root(if earlier.has_verdicts { 0 } else { awaited });
         }
-        self.poll_awaited_root();
-        self.poll_awaited_income();
-        self.update_old_disk_record();
+        self.poll_awaited_root(node, cx);
+        self.poll_awaited_income(node, cx);
+        self.update_old_disk_record(node, cx);
     }
 
     /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
     /// query, the guard's, or a newer one that an old disk has come by. Zero if there is none.
-    fn root_of_first_verdicts(&self, earlier: &EarlierFinality) -> u64 {
-        let signed = self.highest_signed(earlier);
+    fn root_of_first_verdicts(&self, node: &Node<D>, earlier: &EarlierFinality) -> u64 {
+        let signed = self.highest_signed(node, earlier);
         let has_newer_root = earlier.awaits_any_root() && signed > earlier.root_at_start;
         earlier.certified_root.max(earlier.guarded_root).max(if has_newer_root { signed } else { 0 })
     }
 
     /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
-    fn poll_awaited_root(&mut self) {
+    fn poll_awaited_root(&mut self, node: &Node<D>, cx: &Context<D>) {
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
-        let is_waiting = earlier.awaits_any_root() && self.has_compared_chain() && self.lacks_earlier_finality();
-        let awaited = self.highest_signed(earlier).max(earlier.certified_root);
-        let wallet = self.role.wallet().zip(earlier.at_ready).filter(|_| is_waiting);
+        let is_waiting =
+            earlier.awaits_any_root() && self.has_compared_chain(node) && self.lacks_earlier_finality(node, cx);
+        let awaited = self.highest_signed(node, earlier).max(earlier.certified_root);
+        let wallet = node.role.wallet().zip(earlier.at_ready).filter(|_| is_waiting);
         let has_leaf = wallet.is_some_and(|(wallet, at_ready)| wallet.has_settled_to(awaited, at_ready.first_new));
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
         if has_leaf {
             earlier.forget_old_disk();
         } else if is_waiting {
-            earlier.awaits_root.get_or_insert_default().poll(&self.cx.clock);
+            earlier.awaits_root.get_or_insert_default().poll(&cx.clock);
         } else {
             earlier.awaits_root = None;
         }
     }
 
-    fn poll_claimed_checkpoints(&mut self) {
-        let Some(counted) = self.full().map(|full| full.lattice.last_checkpoint().0) else { return };
-        let (is_waiting, clock) = (self.has_compared_chain() && self.lacks_earlier_finality(), &self.cx.clock);
+    fn poll_claimed_checkpoints(&mut self, node: &Node<D>, cx: &Context<D>) {
+        let Some(counted) = node.full().map(|full| full.lattice.last_checkpoint().0) else { return };
+        let (is_waiting, clock) = (self.has_compared_chain(node) && self.lacks_earlier_finality(node, cx), &cx.clock);
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
         if !is_waiting || earlier.ignores_claims {
             return;
@@ -251,23 +251,11 @@ impl<D: Disk> Device<D> {
         earlier.ignores_claims = clock.expired(Timer::ClaimedCheckpoints, since);
     }
 
-    /// See [`EarlierFinality::is_judging_again`].
-    fn lacks_repeated_leaf(&self) -> bool {
-        self.role.wallet().is_some_and(|wallet| wallet.own_leaf_number() < self.last_repeat())
-    }
-
-    /// If the ledger's key has voided checkpoints, the number of the last one that it repeats, and otherwise zero. A light
-    /// wallet judges again all that those had made final, and only a state root from that number on can make it so again.
-    pub(crate) fn last_repeat(&self) -> u64 {
-        let voiding = self.role.network().successors().iter().filter(|it| it.repeats_to > it.after + 1);
-        voiding.map(|it| it.repeats_to).max().unwrap_or(0)
-    }
-
     /// The owner has gone over to another store, which numbers payments in its own way.
-    pub(crate) fn renumber_new_payments(&mut self) {
-        let (first_new, is_judging_again) = (self.next_new(), self.lacks_repeated_leaf());
-        let unproved = self.role.wallet().map(|wallet| wallet.unproved_finals()).unwrap_or_default();
-        let reported_root = self.role.wallet().map_or(0, |wallet| wallet.certified_root());
+    pub(crate) fn renumber_new_payments(&mut self, node: &Node<D>) {
+        let (first_new, is_judging_again) = (next_new(node), lacks_repeated_leaf(node));
+        let unproved = node.role.wallet().map(|wallet| wallet.unproved_finals()).unwrap_or_default();
+        let reported_root = node.role.wallet().map_or(0, |wallet| wallet.certified_root());
         if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
             earlier.at_ready = earlier.at_ready.map(|at_ready| AtReady { first_new, ..at_ready });
             // A stand-in has had its first verdicts before it serves her, but perhaps from a node that is behind the guard.
@@ -278,88 +266,101 @@ impl<D: Disk> Device<D> {
     }
 
     /// Whether it is a full node whose lattice has caught up, and lacks no checkpoint that it may have counted before.
-    pub(crate) fn is_level(&self) -> bool {
-        self.full().is_some_and(|full| self.role.is_caught_up() && !self.lacks_earlier_checkpoints(full))
-    }
-
-    /// See [`AtReady::first_new`].
-    fn next_new(&self) -> u32 {
-        match (self.role.wallet(), self.full()) {
-            (None, Some(full)) => full.lattice.len(),
-            _ => self.role.view().next_number(),
-        }
-    }
-
-    fn is_restoring_stand_in(&self) -> bool {
-        self.has_stand_in() && !self.role.view().is_caught_up()
+    pub(crate) fn is_level(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        node.full().is_some_and(|full| node.role.is_caught_up() && !self.lacks_earlier_checkpoints(node, cx, full))
     }
 
     /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
     /// later block of hers.
-    fn has_compared_chain(&self) -> bool {
+    fn has_compared_chain(&self, node: &Node<D>) -> bool {
         // A new ledger key can void the leaf that the last blocks in her wallet log follow.
-        let lacks_logged_blocks = self.role.wallet().is_some() && self.owner().is_some_and(|it| it.has_unheld_blocks());
+        let lacks_logged_blocks = node.role.wallet().is_some() && self.owner().is_some_and(|it| it.has_unheld_blocks());
         self.owner().is_none_or(|owner| owner.has_compared())
             && !lacks_logged_blocks
-            && !self.can_overrule_signing()
-            && !self.is_restoring_stand_in()
+            && !self.can_overrule_signing(node)
+            && !is_restoring_stand_in(node)
     }
 
-    fn lacks_earlier_finality(&self) -> bool {
+    fn lacks_earlier_finality(&self, node: &Node<D>, cx: &Context<D>) -> bool {
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else {
-            return self.has_gone_back_in_time();
+            return node.has_gone_back_in_time();
         };
-        if let (None, Some(full)) = (self.role.wallet(), self.full()) {
-            return self.lacks_earlier_checkpoints(full);
+        if let (None, Some(full)) = (node.role.wallet(), node.full()) {
+            return self.lacks_earlier_checkpoints(node, cx, full);
         }
-        let has_news = self.root_of_first_verdicts(earlier) > 0;
+        let has_news = self.root_of_first_verdicts(node, earlier) > 0;
         // A walker may bring the leaf, and no node may ever report.
-        let lacks_leaf = earlier.is_judging_again && self.lacks_repeated_leaf();
+        let lacks_leaf = earlier.is_judging_again && lacks_repeated_leaf(node);
         (has_news || lacks_leaf) && !earlier.has_verdicts
     }
 
-    fn lacks_earlier_checkpoints(&self, full: &Full<D>) -> bool {
+    fn lacks_earlier_checkpoints(&self, node: &Node<D>, cx: &Context<D>, full: &Full<D>) -> bool {
         let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
         // No checkpoint counts after an equivocation, and nothing is sure then in any case.
         if full.lattice.equivocation().is_some() {
             return false;
         }
-        let signed = self.highest_signed(earlier);
-        let awaited = if earlier.awaits_any_root() { signed } else { signed.min(self.highest_offered(full, earlier)) };
+        let signed = self.highest_signed(node, earlier);
+        let awaited =
+            if earlier.awaits_any_root() { signed } else { signed.min(highest_offered(node, cx, full, earlier)) };
         full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
     }
 
-    fn highest_signed(&self, earlier: &EarlierFinality) -> u64 {
-        let held = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
+    fn highest_signed(&self, node: &Node<D>, earlier: &EarlierFinality) -> u64 {
+        let held = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(node.highest_held());
         let held = held.max(earlier.guarded_root);
         if earlier.has_overruled { held } else { held.max(earlier.inherited_root) }
     }
 
-    /// The highest checkpoint that some node in reach says that it has.
-    fn highest_offered(&self, full: &Full<D>, earlier: &EarlierFinality) -> u64 {
-        if self.is_admitting() {
-            return u64::MAX;
-        }
-        if earlier.ignores_claims {
-            return 0;
-        }
-        let tips = self.cx.neighbours.keys().filter_map(|peer| full.gossip.tip(*peer));
-        let on_route = if self.cx.router.next_hop().is_some() { earlier.claimed_root } else { 0 };
-        tips.fold(on_route, u64::max)
-    }
-
     /// Whether a payment has come since the owner became ready, and not as part of the settled past.
-    fn is_new_payment(&self, send: &BlockId) -> bool {
+    fn is_new_payment(&self, node: &Node<D>, send: &BlockId) -> bool {
         let Some(at_ready) = self.account.as_ref().and_then(|account| account.earlier_finality.at_ready) else {
             return false;
         };
-        if let Some(wallet) = self.role.wallet() {
+        if let Some(wallet) = node.role.wallet() {
             let is_later = wallet.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
             return is_later && !wallet.is_called_final(send);
         }
-        let lattice = self.lattice();
+        let lattice = node.lattice();
         // Settled blocks travel without their signatures, and go in before their checkpoints.
-        let is_signed = |at: Ref| lattice.stored_proof(at).is_some() || !self.is_admitting() && lattice.is_provable(at);
+        let is_signed = |at: Ref| lattice.stored_proof(at).is_some() || !node.is_admitting() && lattice.is_provable(at);
         lattice.find(send).is_some_and(|at| at.0 >= at_ready.first_new && is_signed(at))
     }
+
+    /// Whether it will never hear how its owner's unsettled payments end. Nobody links to a closed account's phone, and the
+    /// closing may have rejected them.
+    pub fn has_lost_touch(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        let owner = cx.identity.address();
+        self.is_owner_closed(node) && !node.lattice_if_full().is_some_and(|lattice| lattice.is_closed(&owner))
+    }
+}
+
+/// See [`EarlierFinality::is_judging_again`].
+fn lacks_repeated_leaf<D: Disk>(node: &Node<D>) -> bool {
+    node.role.wallet().is_some_and(|wallet| wallet.own_leaf_number() < node.last_repeat())
+}
+
+/// See [`AtReady::first_new`].
+fn next_new<D: Disk>(node: &Node<D>) -> u32 {
+    match (node.role.wallet(), node.full()) {
+        (None, Some(full)) => full.lattice.len(),
+        _ => node.role.view().next_number(),
+    }
+}
+
+fn is_restoring_stand_in<D: Disk>(node: &Node<D>) -> bool {
+    node.has_stand_in() && !node.role.view().is_caught_up()
+}
+
+/// The highest checkpoint that some node in reach says that it has.
+fn highest_offered<D: Disk>(node: &Node<D>, cx: &Context<D>, full: &Full<D>, earlier: &EarlierFinality) -> u64 {
+    if node.is_admitting() {
+        return u64::MAX;
+    }
+    if earlier.ignores_claims {
+        return 0;
+    }
+    let tips = cx.neighbours.keys().filter_map(|peer| full.gossip.tip(*peer));
+    let on_route = if cx.router.next_hop().is_some() { earlier.claimed_root } else { 0 };
+    tips.fold(on_route, u64::max)
 }

@@ -23,9 +23,9 @@ use kestrel_store::Disk;
 use kestrel_sync::{Clock, Peer, Timer};
 use kestrel_wallet::{Hearsay, Owner, View};
 
-use crate::Device;
 use crate::node::any_role::AnyRole;
 use crate::wallet::head_shortcut::HeadShortcut;
+use crate::{Context, Node, Wallet};
 
 /// An answer to any of so many of her latest queries counts.
 const RECENT_QUERIES: usize = 8;
@@ -108,27 +108,27 @@ fn block_to_name(owner: &Owner, view: &dyn View) -> Option<BlockId> {
 }
 
 /// The owner's side.
-impl<D: Disk> Device<D> {
-    pub(crate) fn poll_head_query(&mut self) {
+impl<D: Disk> Wallet<D> {
+    pub(crate) fn poll_head_query(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         let Some(account) = &mut self.account else { return };
-        let (doubted, queries) = (account.owner.doubted_head(&*self.role.view()), &mut account.head_queries);
+        let (doubted, queries) = (account.owner.doubted_head(&*node.role.view()), &mut account.head_queries);
         // She has come to doubt a block since the ledger answered, or since she asked.
         let awaits_ledger_again = account.owner.has_lost_chain() && queries.answered_by == Some(Destination::Ledger);
         if awaits_ledger_again || doubted.is_some() && doubted != queries.doubted {
             *queries = HeadQueries { doubted, ..HeadQueries::default() };
         }
         if queries.answered_by == Some(Destination::Ledger) {
-            self.cx.start_up.note_answered(&self.cx.clock);
+            cx.start_up.note_answered(&cx.clock);
         }
-        self.ask_for_head_on_route();
-        self.count_early_answer();
-        self.flood_head_query();
+        self.ask_for_head_on_route(node, cx);
+        self.count_early_answer(node, cx);
+        self.flood_head_query(node, cx);
     }
 
     /// Asks, if her route claims a better node than any that has answered, if her last query has been closed, or if
     /// she still lacks the signature of her head.
-    fn ask_for_head_on_route(&mut self) {
-        let (Some(account), cx) = (&mut self.account, &mut self.cx) else { return };
+    fn ask_for_head_on_route(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let Some(account) = &mut self.account else { return };
         let queries = &mut account.head_queries;
         if account.owner.has_signed() {
             return;
@@ -139,18 +139,18 @@ impl<D: Disk> Device<D> {
             queries.answered_by = Some(Destination::Certified);
         }
         let Some(towards) = cx.router.route().map(|route| route.destination) else { return };
-        let lacks_signature = account.owner.doubted_head(&*self.role.view()).is_some();
+        let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
         let is_wanted = queries.lacks_answer_from(towards) || !cx.relay.has_head_query() || lacks_signature;
         if cx.router.next_hop().is_none() || !is_wanted {
             return;
         }
         // The nearest node is about to give her a later block, and she would then ask a second time.
-        let awaits_leaf = self.role.wallet().is_some_and(|it| it.certified_head().is_none() && !it.has_some_of_chain());
+        let awaits_leaf = node.role.wallet().is_some_and(|it| it.certified_head().is_none() && !it.has_some_of_chain());
         if awaits_leaf && account.owner.has_lost_chain() {
             return;
         }
-        let network = self.role.network();
-        let held = block_to_name(&account.owner, &*self.role.view());
+        let network = node.role.network();
+        let held = block_to_name(&account.owner, &*node.role.view());
         let mut way = Way::Route;
         if towards == Destination::Ledger && queries.lacks_answer_from(towards) {
             let has_asked_ledger = queries.last.is_some_and(|last| last.towards == towards);
@@ -182,7 +182,7 @@ impl<D: Disk> Device<D> {
             }
         }
         let mut challenge = [0; 16];
-        self.challenges.fill(&mut challenge);
+        cx.challenges.fill(&mut challenge);
         let request = Request::Head { held, is_chain_lost: false };
         let question = Question { challenge, asker: account.owner.address(), request };
         let query = Query::sign_for(way, network, &cx.identity.key, question, Evidence::default());
@@ -196,15 +196,15 @@ impl<D: Disk> Device<D> {
 
     /// Floods a query, if a better node than any that has answered has long been in reach. An owner who must go by what light
     /// wallets know of her lost chain floods one to them all, since only a signed errand cannot be crowded out.
-    fn flood_head_query(&mut self) {
-        let (Some(account), cx) = (&mut self.account, &mut self.cx) else { return };
+    fn flood_head_query(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let Some(account) = &mut self.account else { return };
         let queries = &mut account.head_queries;
         if account.owner.has_signed() || queries.early_answer.is_some() {
             return;
         }
         let lacks_answer = cx.floor.better_node().is_some_and(|best| queries.lacks_answer_from(best));
         // Another process of the ledger, or a certified node off her route, may have the signature that her route lacks.
-        let lacks_signature = account.owner.doubted_head(&*self.role.view()).is_some();
+        let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
         let has_better_node = lacks_answer || lacks_signature && cx.floor.better_node().is_some();
         let is_for_lost_chain = account.is_gathering && queries.lacks_answer_from(Destination::Certified);
         if !has_better_node && !is_for_lost_chain {
@@ -228,10 +228,10 @@ impl<D: Disk> Device<D> {
         if !is_due || !cx.floor.may_flood(&cx.clock, Purpose::Head) {
             return;
         }
-        let network = self.role.network();
-        let held = block_to_name(&account.owner, &*self.role.view());
+        let network = node.role.network();
+        let held = block_to_name(&account.owner, &*node.role.view());
         let mut challenge = [0; 16];
-        self.challenges.fill(&mut challenge);
+        cx.challenges.fill(&mut challenge);
         let request = Request::Head { held, is_chain_lost: is_for_lost_chain };
         let question = Question { challenge, asker: account.owner.address(), request };
         if is_for_lost_chain {
@@ -245,27 +245,32 @@ impl<D: Disk> Device<D> {
         cx.floor.flood(&cx.clock, network, query);
     }
 
-    fn count_early_answer(&mut self) {
+    fn count_early_answer(&mut self, node: &Node<D>, cx: &Context<D>) {
         let Some(account) = &mut self.account else { return };
         let queries = &mut account.head_queries;
-        if let Some((head, _)) = queries.early_answer.take_if(|(_, at)| self.cx.clock.expired(Timer::HeadReplies, *at))
-        {
+        if let Some((head, _)) = queries.early_answer.take_if(|(_, at)| cx.clock.expired(Timer::HeadReplies, *at)) {
             queries.answered_by = Some(Destination::Ledger);
-            account.owner.hear_certified_head(&*self.role.view(), head, true);
+            account.owner.hear_certified_head(&*node.role.view(), head, true);
         }
     }
 
     /// Takes any report that answers one of her head queries, even one that the relay passes over as late or as from a
     /// lesser node than the route claims. Says whether it is one.
-    pub(crate) fn hear_head_report(&mut self, peer: Peer, report: &Report) -> bool {
-        let (minute, confirmation) = (self.ledger_minute(), &report.signed.confirmation);
+    pub(crate) fn hear_head_report(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        peer: Peer,
+        report: &Report,
+    ) -> bool {
+        let (minute, confirmation) = (node.ledger_minute(), &report.signed.confirmation);
         let Some(account) = &mut self.account else { return false };
         let queries = &mut account.head_queries;
         let is_flooded = queries.flooded.is_some_and(|flooded| flooded.digest == confirmation.query);
         if !is_flooded && !queries.recent.contains(&confirmation.query) {
             return false;
         }
-        let Some(mut destination) = report.verify(self.role.network(), &confirmation.query, minute) else {
+        let Some(mut destination) = report.verify(node.role.network(), &confirmation.query, minute) else {
             return true;
         };
         let head = confirmation.head.filter(|head| head.account == account.owner.address());
@@ -274,12 +279,12 @@ impl<D: Disk> Device<D> {
         // Two nodes that differ look the same, and would do so on each new query.
         let must_ask_again = is_closed && Some(seq) > queries.closed_by && !account.owner.has_signed();
         if is_flooded && destination == Destination::Ledger {
-            queries.early_answer.get_or_insert((head, self.cx.clock.now()));
+            queries.early_answer.get_or_insert((head, cx.clock.now()));
             destination = Destination::Certified;
         }
         let is_on_shortcut = queries.last.is_some_and(|it| it.way == Way::Shortcut && it.digest == confirmation.query);
         if is_on_shortcut && destination.is_trusted() {
-            queries.shortcut.note_answer(&self.cx.clock, destination == Destination::Ledger);
+            queries.shortcut.note_answer(&cx.clock, destination == Destination::Ledger);
         }
         if queries.lacks_answer_from(destination) {
             queries.answered_by = Some(destination);
@@ -287,69 +292,69 @@ impl<D: Disk> Device<D> {
         let earlier = &mut account.earlier_finality;
         if destination.is_trusted() {
             earlier.certified_root = earlier.certified_root.max(confirmation.root);
-            account.owner.hear_certified_head(&*self.role.view(), head, destination == Destination::Ledger);
+            account.owner.hear_certified_head(&*node.role.view(), head, destination == Destination::Ledger);
         } else {
             earlier.claimed_root = earlier.claimed_root.max(confirmation.root);
             queries.claimed = queries.claimed.max(head);
         }
         // The ledger announces no block, and its next reconciliation is some seconds away.
-        if let (Some(head), AnyRole::Full(full)) = (head, &mut self.role)
+        if let (Some(head), AnyRole::Full(full)) = (head, &mut node.role)
             && destination.is_trusted()
             && full.lattice.find(&head).is_none()
         {
             full.gossip.fetch(peer, head);
         }
         // False evidence is the signer's doing, and the neighbour may be an honest relay, so nobody is blamed.
-        _ = account.owner.look_for_signature(&*self.role.view(), &report.evidence);
+        _ = account.owner.look_for_signature(&*node.role.view(), &report.evidence);
         if !report.evidence.is_empty()
-            && let Ok(verified) = self.role.admit(&mut self.cx, peer, report.evidence.clone())
+            && let Ok(verified) = node.role.admit(cx, peer, report.evidence.clone())
         {
-            self.note_own_blocks(&verified);
+            self.note_own_blocks(node, cx, &verified);
         }
         if must_ask_again {
-            self.compare_again();
+            self.compare_again(node, cx);
             self.account.as_mut().expect("it was just read").head_queries.closed_by = Some(seq);
         }
         true
     }
 
     /// An answer from before its link was restarted ends no wait. But she has signed the block that it names.
-    pub(crate) fn note_reported_head(&mut self, report: &Report) {
-        let (minute, confirmation) = (self.ledger_minute(), &report.signed.confirmation);
+    pub(crate) fn note_reported_head(&mut self, node: &Node<D>, report: &Report) {
+        let (minute, confirmation) = (node.ledger_minute(), &report.signed.confirmation);
         let (Some(account), Some(head)) = (&mut self.account, confirmation.head) else { return };
         if account.head_queries.recent.contains(&confirmation.query)
-            && report.verify(self.role.network(), &confirmation.query, minute).is_some_and(Destination::is_trusted)
+            && report.verify(node.role.network(), &confirmation.query, minute).is_some_and(Destination::is_trusted)
         {
-            account.owner.note_certified_block(&*self.role.view(), head);
+            account.owner.note_certified_block(&*node.role.view(), head);
         }
     }
 
     /// What suggests that somebody beyond her links may know more of her chain.
-    pub(crate) fn hearsay(&self) -> Hearsay {
+    pub(crate) fn hearsay(&self, node: &Node<D>, cx: &Context<D>) -> Hearsay {
         let Some(account) = self.account.as_ref().filter(|account| !account.owner.has_signed()) else {
             return Hearsay::default();
         };
-        let (queries, router) = (&account.head_queries, &self.cx.router);
+        let (queries, router) = (&account.head_queries, &cx.router);
         // A relay withdraws a route on which answers are slow, and a time-out is no answer. So a claim stands while its link does.
-        let mut claimed = self.cx.best_claimed_route();
+        let mut claimed = cx.best_claimed_route();
         // A neighbour may be echoing the route that ends at this node.
         if router.next_hop().is_none() && router.route().is_some_and(|own| claimed >= Some(own.destination)) {
             claimed = None;
         }
         // A ledger that has just started claims no route until it has checked its tip.
-        let ledger = self.role.network().ledger().address();
-        if self.cx.neighbours.values().any(|it| it.address == ledger && !it.head_exchange.has_answered()) {
+        let ledger = node.role.network().ledger().address();
+        if cx.neighbours.values().any(|it| it.address == ledger && !it.head_exchange.has_answered()) {
             claimed = Some(Destination::Ledger);
         }
-        let claimed = claimed.into_iter().chain(self.cx.floor.better_node()).min();
-        let lacks_claimed_head = queries.claimed.is_some_and(|head| !self.role.view().holds(&head));
-        let is_merging = self.full().is_some_and(|full| full.is_in_backlog());
-        let is_on_detour = router.healed_at().is_some() && queries.shortcut.is_detour(&self.cx.clock);
-        let awaits_ledger = self.cx.floor.hears_ledger() || is_on_detour;
+        let claimed = claimed.into_iter().chain(cx.floor.better_node()).min();
+        let lacks_claimed_head = queries.claimed.is_some_and(|head| !node.role.view().holds(&head));
+        let is_merging = node.full().is_some_and(|full| full.is_in_backlog());
+        let is_on_detour = router.healed_at().is_some() && queries.shortcut.is_detour(&cx.clock);
+        let awaits_ledger = cx.floor.hears_ledger() || is_on_detour;
         Hearsay {
             has_unanswered_route: claimed.is_some_and(|claimed| queries.lacks_answer_from(claimed)),
-            is_catching_up: is_merging || self.cx.is_opening_circuit || lacks_claimed_head,
-            awaits_callers: !self.cx.clock.reached(self.sleep.callers_due_at),
+            is_catching_up: is_merging || cx.is_opening_circuit || lacks_claimed_head,
+            awaits_callers: !cx.clock.reached(cx.callers_due_at),
             held_back: queries.backed_off.saturating_sub(Timer::FloodJitter.period()),
             has_unanswered_heartbeat: awaits_ledger && queries.lacks_answer_from(Destination::Ledger),
         }
@@ -357,17 +362,19 @@ impl<D: Disk> Device<D> {
 }
 
 /// The side of a full node that the query passes.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// The report to pass back in place of this one. None if it would mislead the asker, and this node cannot correct it.
     ///
     /// `head_query` is the question and the digest of the query, if the report is to a head query.
     pub(crate) fn correct_head_report(
         &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
         peer: Peer,
         head_query: Option<(Question, Hash)>,
         report: Box<Report>,
     ) -> Option<Box<Report>> {
-        let (Some(full), Some((question, digest))) = (self.full(), head_query) else {
+        let (Some(full), Some((question, digest))) = (node.full(), head_query) else {
             return Some(report);
         };
         let named = question.blocks().iter().chain(&report.signed.confirmation.head);
@@ -377,26 +384,21 @@ impl<D: Disk> Device<D> {
         // A ledger that has been rebuilt from its database may lack the signature.
         let is_unsigned = report.signed.confirmation.head == Some(head) && report.evidence.is_empty();
         let can_add_signature = is_unsigned && full.is_certified() && question.wants_signature(&full.lattice, &head);
-        if !(is_later || can_add_signature) || question.asker == self.cx.identity.address() {
+        if !(is_later || can_add_signature) || question.asker == cx.identity.address() {
             return Some(report);
         }
         // The relay deals with a forgery, and an uncertified node's word is only hearsay.
-        let destination = report.verify(self.role.network(), &digest, self.ledger_minute());
+        let destination = report.verify(node.role.network(), &digest, node.ledger_minute());
         let Some(destination) = destination.filter(|destination| destination.is_trusted()) else { return Some(report) };
         // The asker will wait until she has that block, so a power cut here must not lose the last copy.
-        if is_later && !self.role.is_durable() && !self.keep_all() {
+        if is_later && !node.role.is_durable() && !self.keep_all(node, cx) {
             return None;
         }
-        let AnyRole::Full(full) = &mut self.role else { return None };
-        match full.report_head(&self.cx, peer, &report, destination, head) {
+        let AnyRole::Full(full) = &mut node.role else { return None };
+        match full.report_head(cx, peer, &report, destination, head) {
             Some(corrected) => Some(Box::new(corrected)),
             None if is_later => None,
             None => Some(report),
         }
-    }
-
-    /// The ledger's clock, as far as this device knows.
-    pub(crate) fn ledger_minute(&self) -> u32 {
-        self.role.newest_root().map_or(0, |root| root.minute)
     }
 }

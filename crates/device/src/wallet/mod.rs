@@ -1,7 +1,6 @@
 //! What the owner does and is shown, whatever the role.
 
 pub(crate) mod advising;
-pub(crate) mod balance_age;
 pub(crate) mod batching;
 pub(crate) mod codes;
 pub(crate) mod declaring;
@@ -19,7 +18,143 @@ pub(crate) mod requests;
 pub(crate) mod role_change;
 pub(crate) mod sales;
 pub(crate) mod settled_blocks;
+mod stand_in;
 pub(crate) mod unpaid_sales;
 pub(crate) mod waits;
 pub(crate) mod wallet_log;
 pub(crate) mod witness;
+
+use std::io;
+
+use kestrel_lattice::Domain;
+use kestrel_store::{Disk, Error, WalletLog};
+use kestrel_sync::{Meter, Peer};
+use kestrel_wallet::note::Sale;
+use kestrel_wallet::{Identity, LogEntry};
+
+use self::paying::Account;
+use crate::node::any_role::AnyRole;
+use crate::{Context, Node, Offence};
+
+/// A device's owner, and all that is kept for her. [`Device`](crate::Device) has each public method too.
+pub struct Wallet<D: Disk> {
+    /// The ledger has none.
+    pub(crate) account: Option<Account<D::File>>,
+    pub(crate) notes: notes::Notes<D::File>,
+    requests: requests::Requests<D::File>,
+    order_tags: order_tags::OrderTags<D::File>,
+    /// The last till's request that the owner has read, and the checkpoint that it names.
+    last_read_sale: Option<(Sale, Option<u64>)>,
+    guard: Option<guard::Guard<D>>,
+    treasury: issuing::Treasury,
+    /// How often neighbours have had the wallet log read for them lately.
+    log_reads: Meter<()>,
+    pub(crate) calendar: batching::Calendar,
+    lost_sales: advising::LostSales,
+}
+
+impl<D: Disk> Wallet<D> {
+    /// It has no owner until [`Wallet::open_account`].
+    pub(crate) fn open(disk: &mut D, identity: &Identity) -> Result<Self, Error> {
+        Ok(Self {
+            account: None,
+            notes: notes::Notes::open(disk, identity.address())?,
+            requests: requests::Requests::read(disk, &identity.address())?,
+            order_tags: order_tags::OrderTags::open(disk)?,
+            last_read_sale: None,
+            guard: None,
+            treasury: issuing::Treasury::default(),
+            log_reads: settled_blocks::meter(),
+            calendar: batching::Calendar::default(),
+            lost_sales: advising::LostSales::None,
+        })
+    }
+}
+
+impl<D: Disk> Wallet<D> {
+    /// Refuses a wallet log of another network, whose blocks would wait for ever for their parents. It names no network,
+    /// but a block's signature holds in only one.
+    pub(crate) fn check_wallet_log(&self, node: &Node<D>, cx: &mut Context<D>) -> Result<(), Error> {
+        let (_, entries) = WalletLog::open::<LogEntry>(&mut cx.disk, &cx.identity.address())?;
+        for entry in entries {
+            if let LogEntry::Signed { block, signature, .. } = entry {
+                let (key, hash) = (cx.identity.key.public(), node.role.network().id(&block).hash);
+                let is_ours = key.signed(Domain::Block, &hash, &signature.signature);
+                return if is_ours { Ok(()) } else { Err(Error::OtherNetworkWalletLog) };
+            }
+        }
+        Ok(())
+    }
+
+    /// Records durably that this key has never signed, so that its empty disk is not taken for a lost one.
+    /// Call it before any link comes up, and at most once in the key's life.
+    pub fn declare_new_key(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.owner.declare_new_key();
+        let network = node.role.network();
+        account.write(network, LogEntry::Accepted(network.open_id(cx.identity.address())))?;
+        if let AnyRole::Light(light) = &mut node.role {
+            light.wallet.declare_new_key();
+        }
+        self.log_chain_state(node, cx)?;
+        self.open_account(node, cx)
+    }
+
+    pub(crate) fn receive_for_owner(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        peer: Peer,
+        message: kestrel_wallet::Message,
+    ) -> Result<(), Offence> {
+        match message {
+            kestrel_wallet::Message::Keep(keep) => self.hear_keep(node, cx, peer, keep),
+            kestrel_wallet::Message::Receipt(receipt) => self.hear_receipt(node, cx, peer, &receipt),
+            kestrel_wallet::Message::HeadRequest(height) => {
+                self.hear_head_request(node, cx, peer, height);
+                Ok(())
+            }
+            kestrel_wallet::Message::NoRoom => self.hear_no_room(peer),
+            kestrel_wallet::Message::HeadReply(reply) => self.hear_head_reply(node, cx, peer, reply),
+        }
+    }
+}
+
+/// Syncing. The wallet log always goes before the role's.
+impl<D: Disk> Wallet<D> {
+    /// Makes durable all the blocks held, and says whether that worked.
+    pub fn keep_all(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        self.commit(node, cx);
+        node.role.sync(cx);
+        cx.is_sound()
+    }
+
+    /// Makes durable all that it calls final. Call it, and then flush, before telling a client any verdict or balance.
+    ///
+    /// False means that the disk has no room for that. A crash would then take a final verdict back, so show none.
+    pub fn keep_final(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        cx.count_transit_as_news();
+        if node.role.has_unsynced_finality() {
+            self.keep_all(node, cx);
+        }
+        if node.role.has_unsynced_finality() {
+            // The ledger's checkpoints are durable in its database before they count.
+            return !node.role.has_owner();
+        }
+        self.guard_finality(node)
+    }
+
+    /// Writes the role's log, once every block in it that was signed here is durable in the wallet log.
+    pub(crate) fn commit(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        self.sync_signed(cx);
+        if cx.failure.is_none() {
+            node.role.write(cx);
+        }
+    }
+
+    pub(crate) fn sync_signed(&mut self, cx: &mut Context<D>) {
+        if let Some(account) = &mut self.account {
+            cx.note_sync(account.sync_signed());
+        }
+    }
+}

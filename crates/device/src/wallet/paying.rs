@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::debts::{Debts, Owing};
 use kestrel_lattice::{Address, BlockId, Body, Network, Purpose};
 use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::{Judgement, Prover};
@@ -13,13 +12,13 @@ use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
 use kestrel_wallet::note::{RequestName, Sale};
 use kestrel_wallet::page::{Limit, Page};
-use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Repayment, View};
+use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
 use crate::node::full::Full;
 use crate::node::role::NewPayments;
 use crate::wallet::finality::EarlierFinality;
 use crate::wallet::head_query::HeadQueries;
-use crate::{Action, Context, Device};
+use crate::{Action, Context, Node, Wallet};
 
 /// The most receives, or repayments, signed in one flush, so that a heap of small payments cannot hold up the rest.
 pub(crate) const CLAIMS_A_FLUSH: usize = 64;
@@ -85,29 +84,30 @@ impl<F: File> Account<F> {
     }
 }
 
-impl<D> Context<D> {
-    /// A link needs an enrolled key, or else the ledger's.
-    pub(crate) fn is_enrolled_neighbour(&self, network: &Network, address: &Address) -> bool {
-        *address != network.ledger().address() && self.neighbours.values().any(|it| it.address == *address)
-    }
-}
-
 /// What a client can ask for.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
-    pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
-        self.pay_distinct(order, None)
+    pub fn pay(&mut self, node: &mut Node<D>, cx: &mut Context<D>, order: &Order) -> Result<BlockId, Refusal> {
+        self.pay_distinct(node, cx, order, None)
     }
 
-    /// [`Device::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
+    /// [`Wallet::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
     /// payment. If this one is forgotten in its turn, it is the latest match, so even a retry of this call is refused.
-    pub fn pay_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
-        self.pay_request(order, earlier, None)
+    pub fn pay_distinct(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        order: &Order,
+        earlier: Option<BlockId>,
+    ) -> Result<BlockId, Refusal> {
+        self.pay_request(node, cx, order, earlier, None)
     }
 
-    /// [`Device::pay_distinct`] for an order that may answer one of its payee's requests.
+    /// [`Wallet::pay_distinct`] for an order that may answer one of its payee's requests.
     pub fn pay_request(
         &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
         order: &Order,
         earlier: Option<BlockId>,
         request: Option<RequestName>,
@@ -117,112 +117,98 @@ impl<D: Disk> Device<D> {
         }
         let sale = request.map(|request| Sale { payee: order.to, request });
         if let Some(sale) = &sale {
-            self.check_sale(order, earlier, sale)?;
+            self.check_sale(node, order, earlier, sale)?;
         }
-        if self.is_owner_closed() {
+        if self.is_owner_closed(node) {
             return Err(Refusal::Closed);
         }
-        if self.repay_due() {
+        if self.repay_due(node, cx) {
             return Err(Refusal::Checking);
         }
-        self.check_distinct(order, earlier)?;
-        self.look_up_payee(order.to);
-        self.claim_batch_for(order)?;
+        self.check_distinct(node, order, earlier)?;
+        self.look_up_payee(node, cx, order.to);
+        self.claim_batch_for(node, cx, order)?;
         let offered = self.day_offered_by(order.to, request);
-        let entry = match self.propose(|owner, view| owner.pay(view, &owner.date(view, order, offered))) {
+        let entry = match self.propose(node, |owner, view| owner.pay(view, &owner.date(view, order, offered))) {
             // She may have been shown more money, on a lost disk or in the other role.
-            Err(Refusal::TooLittle { .. }) if !self.has_compared() => return Err(Refusal::NotReady),
-            Err(Refusal::CheckingPayee) if self.is_look_up_stalled(&order.to) => return Err(Refusal::NotReady),
+            Err(Refusal::TooLittle { .. }) if !self.has_compared(node, cx) => return Err(Refusal::NotReady),
+            Err(Refusal::CheckingPayee) if node.is_look_up_stalled(cx, &order.to) => return Err(Refusal::NotReady),
             proposed => proposed?,
         };
-        if !self.is_payee_checked(&order.to) {
+        if !node.is_payee_checked(cx, &order.to) {
             return Err(Refusal::UncheckedPayee);
         }
-        self.check_room(order)?;
+        node.check_room(cx, order)?;
         if let Some(sale) = sale {
-            self.log_sale(sale, &entry, order.amount)?;
+            self.log_sale(node, sale, &entry, order.amount)?;
         }
-        let id = self.sign(entry)?;
-        if let Some(wallet) = self.role.wallet_mut() {
+        let id = self.sign(node, cx, entry)?;
+        if let Some(wallet) = node.role.wallet_mut() {
             wallet.end_look_up(&order.to);
         }
         Ok(id)
     }
 
     /// Begins to find out whether an address is enrolled. None while a certified node is being asked, and false if one
-    /// denies it. Paying it also needs [`Device::is_payee_checked`].
-    pub fn look_up_payee(&mut self, payee: Address) -> Option<bool> {
-        let is_known = payee == self.network().agency_address() || self.owner().is_some_and(|it| it.has_paid(&payee));
-        if is_known && let Some(wallet) = self.role.wallet_mut() {
+    /// denies it. Paying it also needs [`Node::is_payee_checked`].
+    pub fn look_up_payee(&mut self, node: &mut Node<D>, cx: &mut Context<D>, payee: Address) -> Option<bool> {
+        let is_known = payee == node.network().agency_address() || self.owner().is_some_and(|it| it.has_paid(&payee));
+        if is_known && let Some(wallet) = node.role.wallet_mut() {
             wallet.note_enrolled(payee);
         }
-        self.sleep.has_news |= self.role.look_up_payee(&self.cx, payee);
-        let may_be_enrolled = self.view().map_or(Some(false), |view| view.is_enrolled(&payee));
-        if may_be_enrolled == Some(true) && !self.is_payee_checked(&payee) {
-            self.notes.enquire(&mut self.cx, self.role.network(), payee);
-            self.sleep.has_news = true;
+        cx.has_news |= node.role.look_up_payee(cx, payee);
+        let may_be_enrolled = self.view(node).map_or(Some(false), |view| view.is_enrolled(&payee));
+        if may_be_enrolled == Some(true) && !node.is_payee_checked(cx, &payee) {
+            self.notes.enquire(cx, node.role.network(), payee);
+            cx.has_news = true;
         }
         may_be_enrolled
     }
 
-    /// Whether a look-up that has no result waits for a full node to catch up, which may take days. That is this device,
-    /// which asks nobody, or the node that a light wallet has asked.
-    pub fn is_look_up_stalled(&self, payee: &Address) -> bool {
-        self.role.wallet().is_none_or(|wallet| wallet.is_look_up_stalled(&self.cx.clock, payee))
-    }
-
-    /// Whether an address is known to be enrolled. No other is paid.
-    pub fn is_payee_checked(&self, payee: &Address) -> bool {
-        let is_known =
-            |wallet: &LightWallet| self.cx.is_enrolled_neighbour(self.network(), payee) || wallet.knows_payee(payee);
-        self.lattice_if_full().is_some_and(|lattice| lattice.enrolled(payee).is_some())
-            || self.role.wallet().is_some_and(is_known)
-    }
-
     /// Whether an order was paid, before folder format 10, to an address that was not known to be enrolled, and still is not.
     ///
-    /// [`Device::is_payee_checked`] cannot tell that of a retry, since a restart forgets whom the wallet has asked about.
-    pub fn is_paid_unchecked(&self, order: &Order) -> bool {
-        self.owner().is_some_and(|owner| owner.was_payee_unchecked(order)) && !self.is_payee_checked(&order.to)
+    /// [`Node::is_payee_checked`] cannot tell that of a retry, since a restart forgets whom the wallet has asked about.
+    pub fn is_paid_unchecked(&self, node: &Node<D>, cx: &Context<D>, order: &Order) -> bool {
+        self.owner().is_some_and(|owner| owner.was_payee_unchecked(order)) && !node.is_payee_checked(cx, &order.to)
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
-    pub fn claim_anyway(&mut self, send: BlockId) -> Result<BlockId, Refusal> {
-        let receive = self.propose(|owner, view| owner.claim_anyway(view, send))?;
+    pub fn claim_anyway(&mut self, node: &mut Node<D>, cx: &mut Context<D>, send: BlockId) -> Result<BlockId, Refusal> {
+        let receive = self.propose(node, |owner, view| owner.claim_anyway(view, send))?;
         // The answer is the payment, and a client who gets none would take it that nothing was signed.
-        if !self.payment(&send).is_some_and(|it| it.is_final) && !self.may_show_provisional(&send) {
+        if !self.payment(node, cx, &send).is_some_and(|it| it.is_final) && !self.may_show_provisional(node, cx, &send) {
             return Err(Refusal::NotReady);
         }
-        self.sign(receive)
+        self.sign(node, cx, receive)
     }
 
-    /// See [`Owner::repay_optional`]. Call it straight after [`Device::review_history`] has said that no work is left.
-    pub fn repay(&mut self, send: &BlockId) -> Result<BlockId, Refusal> {
-        if self.write_offs.is_awaited(&self.role) {
+    /// See [`Owner::repay_optional`]. Call it straight after [`Wallet::review_history`] has said that no work is left.
+    pub fn repay(&mut self, node: &mut Node<D>, cx: &mut Context<D>, send: &BlockId) -> Result<BlockId, Refusal> {
+        if node.write_offs.is_awaited(&node.role) {
             return Err(Refusal::NotReady);
         }
-        self.sign(self.propose(|owner, view| owner.repay_optional(view, send))?)
+        self.sign(node, cx, self.propose(node, |owner, view| owner.repay_optional(view, send))?)
     }
 
     /// Records the owner's word that she owes nothing for a lost send that she was asked about.
-    pub fn decline_debt(&mut self, send: &BlockId) -> Result<(), Refusal> {
-        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.review_debts(&*self.role.view());
-        let entry = self.propose(|owner, _| owner.decline(send))?;
+    pub fn decline_debt(&mut self, node: &Node<D>, cx: &mut Context<D>, send: &BlockId) -> Result<(), Refusal> {
+        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.review_debts(&*node.role.view());
+        let entry = self.propose(node, |owner, _| owner.decline(send))?;
         let account = self.account.as_mut().expect("only an owner proposes");
-        account.write(self.role.network(), entry).map_err(|_| Refusal::StorageFull)?;
-        self.cx.note_sync(account.sync());
-        self.sleep.has_news = true;
+        account.write(node.role.network(), entry).map_err(|_| Refusal::StorageFull)?;
+        cx.note_sync(account.sync());
+        cx.has_news = true;
         Ok(())
     }
 
     /// See [`Owner::maybe_paid`].
-    pub fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> {
-        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.maybe_paid(&*self.role.view(), order)
+    pub fn maybe_paid(&mut self, node: &Node<D>, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.maybe_paid(&*node.role.view(), order)
     }
 
     /// Refuses an order that may be a retry of a payment, unless that is the `earlier` one.
-    pub fn check_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<(), Refusal> {
-        match self.maybe_paid(order)? {
+    pub fn check_distinct(&mut self, node: &Node<D>, order: &Order, earlier: Option<BlockId>) -> Result<(), Refusal> {
+        match self.maybe_paid(node, order)? {
             Some(id) if Some(id) != earlier => Err(Refusal::MaybePaid(id)),
             _ => Ok(()),
         }
@@ -239,14 +225,14 @@ impl<D: Disk> Device<D> {
     }
 
     /// Its owner's account as of now.
-    pub fn view(&self) -> Option<Box<dyn View + '_>> {
+    pub fn view<'a>(&'a self, node: &'a Node<D>) -> Option<Box<dyn View + 'a>> {
         self.owner()?;
-        Some(self.role.view())
+        Some(node.role.view())
     }
 
     /// Whether its owner can sign now without a risk of forking that she could have known of.
-    pub fn may_sign(&self) -> bool {
-        self.readiness() == Some(Readiness::Ready) && !self.is_owner_closed()
+    pub fn may_sign(&self, node: &Node<D>) -> bool {
+        self.readiness(node) == Some(Readiness::Ready) && !self.is_owner_closed(node)
     }
 
     /// Whether another device has this payment, if the owner remembers making it.
@@ -260,120 +246,110 @@ impl<D: Disk> Device<D> {
     }
 
     /// How a send stands, if a full node holds it, or it is from or to a light wallet's owner.
-    pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
-        let in_lattice = self.full().and_then(|full| full.payment(id));
-        let Some(wallet) = self.role.wallet() else { return in_lattice };
+    pub fn payment(&self, node: &Node<D>, cx: &Context<D>, id: &BlockId) -> Option<Judgement> {
+        let in_lattice = node.full().and_then(|full| full.payment(id));
+        let Some(wallet) = node.role.wallet() else { return in_lattice };
         match wallet.view().payment(id) {
             Some(payment) if !in_lattice.is_some_and(|it| it.is_final) => Some(payment.judgement),
-            _ => in_lattice.filter(|it| it.is_final || self.is_level() && !self.may_have_been_final(wallet, id)),
+            _ => in_lattice
+                .filter(|it| it.is_final || self.is_level(node, cx) && !may_have_been_final(node, cx, wallet, id)),
         }
     }
 
-    /// Whether a stand-in that is ahead of its lattice may have shown this payment as final, and forgotten it since.
-    fn may_have_been_final(&self, stand_in: &LightWallet, send: &BlockId) -> bool {
-        let is_ahead = stand_in.held().last_root() > self.lattice().last_checkpoint().0;
-        is_ahead
-            && self.payment_behind_stand_in(send).is_some()
-            && stand_in.entries().count() < stand_in.view().next_number() as usize
-    }
-
-    /// For such a send, how far it has been made good if it is rejected, and the send that it repays if it is a repayment.
-    pub fn debt_of(&self, id: &BlockId) -> (Owing, Option<BlockId>) {
-        if let Some(view) = self.role.wallet().map(LightWallet::view)
-            && let Some(payment) = view.payment(id)
-        {
-            return (view.owing(id), payment.repays.map(|repays| repays.send));
-        }
-        let Some(lattice) = self.lattice_if_full() else { return Default::default() };
-        let Some(at) = lattice.find(id) else { return Default::default() };
-        (Debts::new(lattice).owing(at), Repayment::of(lattice.purpose(at)).map(|repays| repays.send))
-    }
-
-    /// [`Device::payment`] for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
-    pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
-        if self.full().is_some()
-            && let Some(judgement) = self.payment(id)
+    /// [`Wallet::payment`] for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
+    pub fn look_up_payment(&self, node: &mut Node<D>, cx: &mut Context<D>, id: &BlockId) -> Lookup {
+        if node.full().is_some()
+            && let Some(judgement) = self.payment(node, cx, id)
         {
             return Lookup::Found(judgement);
         }
-        let wallet = self.role.wallet_mut();
-        let lookup = wallet.map_or(Lookup::Absent, |wallet| wallet.look_up_payment(&self.cx.clock, *id));
-        self.sleep.has_news |= lookup == Lookup::Pending;
+        let wallet = node.role.wallet_mut();
+        let lookup = wallet.map_or(Lookup::Absent, |wallet| wallet.look_up_payment(&cx.clock, *id));
+        cx.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
-        let may_exist = self.has_stand_in() && !self.is_level() || self.awaits_backlog() || self.has_claimed_unheld(id);
-        let may_lack = may_exist || self.lacks_own_block(id) || self.refuses_blocks_of(&id.account);
+        let may_exist = node.has_stand_in() && !self.is_level(node, cx)
+            || node.awaits_backlog()
+            || self.has_claimed_unheld(node, cx, id);
+        let may_lack = may_exist || self.lacks_own_block(node, id) || node.refuses_blocks_of(cx, &id.account);
         if lookup == Lookup::Absent && may_lack { Lookup::Pending } else { lookup }
     }
 
     /// Whether an id of the owner's account is not held. Any disk may be an old one, and her key may have signed on another
     /// phone, so nothing shows that she never signed it.
-    fn lacks_own_block(&self, id: &BlockId) -> bool {
+    fn lacks_own_block(&self, node: &Node<D>, id: &BlockId) -> bool {
         if self.owner().is_none_or(|owner| owner.address() != id.account) || id.seq == 0 {
             return false;
         }
-        let in_lattice = self.lattice_if_full().is_some_and(|lattice| lattice.find(id).is_some());
-        !in_lattice && self.role.wallet().is_none_or(|wallet| wallet.held().block(id).is_none())
-    }
-
-    /// Whether another's account has reached its caps, so that this node may lack blocks of it that others hold.
-    pub fn refuses_blocks_of(&self, address: &Address) -> bool {
-        let Some(lattice) = self.lattice_if_full() else { return false };
-        *address != self.cx.identity.address() && lattice.account(address).is_some_and(|it| lattice.is_refused(it))
+        let in_lattice = node.lattice_if_full().is_some_and(|lattice| lattice.find(id).is_some());
+        !in_lattice && node.role.wallet().is_none_or(|wallet| wallet.held().block(id).is_none())
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
-    pub fn review_history(&mut self) -> bool {
-        self.keep_final();
-        let NewPayments { listing, needs_sync } = self.role.list();
-        let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
-        self.sleep.has_news |= self.cx.failure.is_some();
+    pub fn review_history(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        self.keep_final(node, cx);
+        let NewPayments { listing, needs_sync } = node.role.list();
+        let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all(node, cx));
+        cx.has_news |= cx.failure.is_some();
         let owner = self.owner().expect("only an owner has a history");
-        let unclaimed = owner.unclaimed_incomes(&*self.role.view(), &listing);
-        self.note_arrivals(&unclaimed);
+        let unclaimed = owner.unclaimed_incomes(&*node.role.view(), &listing);
+        self.note_arrivals(node, &unclaimed);
         let owner = &mut self.account.as_mut().expect("it has an owner").owner;
-        owner.review_history(&*self.role.view(), listing, is_durable);
-        if self.log_for_advice() {
-            self.sync_signed();
-            self.sleep.has_news = true;
+        owner.review_history(&*node.role.view(), listing, is_durable);
+        if self.log_for_advice(node) {
+            self.sync_signed(cx);
+            cx.has_news = true;
         }
-        is_complete && !self.review_unpaid_sales()
+        is_complete && !self.review_unpaid_sales(node, cx)
     }
 
-    /// The owner's page. Call it straight after [`Device::review_history`] has said that no work is left.
-    pub fn page(&self, limit: Limit) -> Page<'_> {
-        Page::new(self.owner().expect("only an owner has a page"), self.role.view(), limit, self.unknown_sales())
+    /// The owner's page. Call it straight after [`Wallet::review_history`] has said that no work is left.
+    pub fn page<'a>(&'a self, node: &'a Node<D>, cx: &Context<D>, limit: Limit) -> Page<'a> {
+        Page::new(
+            self.owner().expect("only an owner has a page"),
+            node.role.view(),
+            limit,
+            self.unknown_sales(node, cx),
+        )
     }
 }
 
+/// Whether a stand-in that is ahead of its lattice may have shown this payment as final, and forgotten it since.
+fn may_have_been_final<D: Disk>(node: &Node<D>, cx: &Context<D>, stand_in: &LightWallet, send: &BlockId) -> bool {
+    let is_ahead = stand_in.held().last_root() > node.lattice().last_checkpoint().0;
+    is_ahead
+        && node.payment_behind_stand_in(cx, send).is_some()
+        && stand_in.entries().count() < stand_in.view().next_number() as usize
+}
+
 /// What the owner does by herself.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Reads the wallet log, and starts the owner afresh from it. The device must have no links.
-    pub(crate) fn open_account(&mut self) -> io::Result<()> {
+    pub(crate) fn open_account(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
         let mut earlier = None;
         if let Some(mut account) = self.account.take() {
             account.sync()?;
             earlier = Some(account.owner);
         }
-        let (mut log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
+        let (mut log, entries) = WalletLog::open(&mut cx.disk, &cx.identity.address())?;
         // The last run may have stopped between writing a block and syncing it.
         log.sync()?;
-        let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
-        let is_caught_up = self.role.view().is_caught_up();
-        let mut owner = Owner::open(key, self.role.network(), entries, is_caught_up, now);
+        let (key, now) = (cx.identity.key.clone(), cx.clock.now());
+        let is_caught_up = node.role.view().is_caught_up();
+        let mut owner = Owner::open(key, node.role.network(), entries, is_caught_up, now);
         if let Some(earlier) = &mut earlier {
             owner.inherit_chain_state(earlier, is_caught_up, now);
             // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
-            if self.role.wallet().is_some() {
+            if node.role.wallet().is_some() {
                 owner.inherit_history(earlier);
                 owner.inherit_unlogged_head(earlier);
             }
         }
-        if let (Some(full), true) = (self.full(), self.has_stand_in()) {
+        if let (Some(full), true) = (node.full(), node.has_stand_in()) {
             owner.note_losses(full.settled_losses());
         }
         let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
-        let synced_head = self.role.view().last_block();
+        let synced_head = node.role.view().last_block();
         self.account = Some(Account {
             names: NameIndex::new(owner.name_key()),
             owner,
@@ -393,101 +369,101 @@ impl<D: Disk> Device<D> {
             unlogged_receipts: BTreeMap::new(),
             unsent,
         });
-        self.retry_chain_state();
-        self.log_other_losses()?;
-        let waiting = self.waiting_receives();
-        self.insert_own_blocks(None);
-        self.review_own_head();
-        self.note_what_disk_had();
+        self.retry_chain_state(node, cx);
+        self.log_other_losses(node)?;
+        let waiting = self.waiting_receives(node, cx);
+        self.insert_own_blocks(node, cx, None);
+        self.review_own_head(node, cx);
+        self.note_what_disk_had(node, cx);
         // Her receives come back from the wallet log, but their sends were only in the role's log.
-        if earlier.is_none() && (self.dropped_bytes() > 0 || self.waiting_receives() > waiting) {
-            self.await_income();
+        if earlier.is_none() && (node.dropped_bytes() > 0 || self.waiting_receives(node, cx) > waiting) {
+            self.await_income(node, cx);
         }
-        self.cx.failure.take().map_or(Ok(()), Err)
+        cx.failure.take().map_or(Ok(()), Err)
     }
 
     /// Gives the owner's blocks to the store that she now reads, and begins her history again. Her comparison goes on.
-    pub(crate) fn change_store(&mut self) -> io::Result<()> {
-        let (entries, losses) = (self.read_wallet_log()?, self.full().map(Full::settled_losses).unwrap_or_default());
+    pub(crate) fn change_store(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
+        let (entries, losses) = (self.read_wallet_log(cx)?, node.full().map(Full::settled_losses).unwrap_or_default());
         let Some(account) = &mut self.account else { return Ok(()) };
-        account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
+        account.owner.change_store(node.role.network(), entries, cx.clock.now());
         account.owner.note_losses(losses);
-        self.insert_own_blocks(None);
-        self.review_own_head();
-        self.renumber_new_payments();
-        self.sleep.has_news = true;
+        self.insert_own_blocks(node, cx, None);
+        self.review_own_head(node, cx);
+        self.renumber_new_payments(node);
+        cx.has_news = true;
         Ok(())
     }
 
-    pub(crate) fn read_wallet_log(&mut self) -> io::Result<Vec<LogEntry>> {
+    pub(crate) fn read_wallet_log(&mut self, cx: &mut Context<D>) -> io::Result<Vec<LogEntry>> {
         let Some(account) = &mut self.account else { return Ok(Vec::new()) };
         account.sync()?;
-        let (log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
+        let (log, entries) = WalletLog::open(&mut cx.disk, &cx.identity.address())?;
         account.log = log;
         Ok(entries)
     }
 
-    pub(crate) fn poll_owner(&mut self) {
-        self.poll_head_requests();
+    pub(crate) fn poll_owner(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        self.poll_head_requests(node, cx);
         if self.account.is_none() {
             return;
         }
-        self.insert_own_blocks(None);
-        self.review_own_head();
-        self.notice_pause();
-        self.poll_head_query();
-        self.claim();
-        self.seek_orders();
-        self.poll_waits();
-        self.repeat_lost_payments();
-        self.record_lost_phones();
-        self.poll_requests();
-        self.poll_saved();
-        self.seek_witnesses();
-        self.tell_room();
+        self.insert_own_blocks(node, cx, None);
+        self.review_own_head(node, cx);
+        self.notice_pause(node, cx);
+        self.poll_head_query(node, cx);
+        self.claim(node, cx);
+        self.seek_orders(node, cx);
+        self.poll_waits(node, cx);
+        self.repeat_lost_payments(node, cx);
+        self.record_lost_phones(node, cx);
+        self.poll_requests(node, cx);
+        self.poll_saved(node, cx);
+        self.seek_witnesses(node, cx);
+        node.tell_room(cx);
     }
 
-    fn claim(&mut self) {
-        self.update_offered_day();
-        let (hearsay, claimable) = (self.hearsay(), self.role.take_claimable());
-        self.note_arrivals(&claimable);
+    fn claim(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        self.update_offered_day(cx);
+        let (hearsay, claimable) = (self.hearsay(node, cx), node.role.take_claimable());
+        self.note_arrivals(node, &claimable);
         let Some(account) = &mut self.account else { return };
-        account.owner.poll(&self.cx.clock, &*self.role.view(), hearsay, claimable);
-        account.owner.review_forgotten_orders(&*self.role.view());
-        self.poll_earlier_finality();
-        if self.is_owner_closed() {
+        account.owner.poll(&cx.clock, &*node.role.view(), hearsay, claimable);
+        account.owner.review_forgotten_orders(&*node.role.view());
+        self.poll_earlier_finality(node, cx);
+        if self.is_owner_closed(node) {
             return;
         }
-        let may_have_more = self.claim_some();
+        let may_have_more = self.claim_some(node, cx);
         let is_deferred = self.owner().is_some_and(Owner::defers_repaying);
-        if may_have_more || !is_deferred && self.repay_due() {
-            self.cx.clock.wake_after(Timer::FollowUp);
+        if may_have_more || !is_deferred && self.repay_due(node, cx) {
+            cx.clock.wake_after(Timer::FollowUp);
         }
-        if let Some(wallet) = self.role.wallet_mut() {
+        if let Some(wallet) = node.role.wallet_mut() {
             wallet.set_claiming(may_have_more);
         }
     }
 
     /// Repays what is due, as far as the balance goes. Says whether it has stopped early, to let other work go on.
-    fn repay_due(&mut self) -> bool {
-        if self.write_offs.is_awaited(&self.role) {
+    fn repay_due(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        if node.write_offs.is_awaited(&node.role) {
             return false;
         }
-        self.write_offs.tell_wallet(&mut self.role);
+        node.write_offs.tell_wallet(&mut node.role);
         let mut last = None;
         for _ in 0..CLAIMS_A_FLUSH {
             let repayment = self.account.as_mut().and_then(|account| {
-                let (owner, view) = (&mut account.owner, self.role.view());
+                let (owner, view) = (&mut account.owner, node.role.view());
                 last.and_then(|last| owner.top_up_after(&*view, &last)).or_else(|| owner.repay_next(&*view))
             });
-            let Some(repayment) = repayment else { return self.declare_unasked() };
+            let Some(repayment) = repayment else { return self.declare_unasked(node, cx) };
             if let LogEntry::Signed { block, .. } = &repayment
                 && let Some(Purpose::Repays { send, .. }) = block.body.purpose()
             {
                 last = Some(send);
             }
-            if self.sign(repayment).is_err() {
-                self.cx.clock.wake_after(Timer::Retry);
+            if self.sign(node, cx, repayment).is_err() {
+                cx.clock.wake_after(Timer::Retry);
                 return false;
             }
         }
@@ -495,20 +471,20 @@ impl<D: Disk> Device<D> {
     }
 
     /// Signs receives, or accepts their sends for a batch. Says whether there may be more to do.
-    pub(crate) fn claim_some(&mut self) -> bool {
-        (0..CLAIMS_A_FLUSH).all(|_| self.claim_next())
+    pub(crate) fn claim_some(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        (0..CLAIMS_A_FLUSH).all(|_| self.claim_next(node, cx))
     }
 
     /// Says whether it has dealt with one.
-    fn claim_next(&mut self) -> bool {
+    fn claim_next(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
         let Some(account) = &mut self.account else { return false };
-        let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return false };
+        let Some(receive) = account.owner.claim_next(&cx.clock, &*node.role.view()) else { return false };
         let is_signed = match receive {
-            LogEntry::Batched(send) => self.log_batched(send).is_ok(),
-            _ => self.sign(receive).is_ok(),
+            LogEntry::Batched(send) => self.log_batched(node, cx, send).is_ok(),
+            _ => self.sign(node, cx, receive).is_ok(),
         };
         if !is_signed {
-            self.cx.clock.wake_after(Timer::Retry);
+            cx.clock.wake_after(Timer::Retry);
         }
         is_signed
     }
@@ -516,21 +492,27 @@ impl<D: Disk> Device<D> {
     /// Lets the owner propose an entry.
     pub(crate) fn propose(
         &self,
+        node: &Node<D>,
         propose: impl FnOnce(&Owner, &dyn View) -> Result<LogEntry, Refusal>,
     ) -> Result<LogEntry, Refusal> {
-        if self.is_owner_closed() {
+        if self.is_owner_closed(node) {
             return Err(Refusal::Closed);
         }
-        propose(self.owner().ok_or(Refusal::NotReady)?, &*self.role.view())
+        propose(self.owner().ok_or(Refusal::NotReady)?, &*node.role.view())
     }
 
-    pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
-        self.check_if_agencys_send(&entry)?;
+    pub(crate) fn sign(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        entry: LogEntry,
+    ) -> Result<BlockId, Refusal> {
+        self.check_if_agencys_send(node, cx, &entry)?;
         let is_receive = matches!(&entry, LogEntry::Signed { block, .. } if block.source_id().is_some());
-        let id = self.log_signed(entry)?;
-        self.insert_own_blocks(Some(id));
-        if is_receive && self.full().is_some() {
-            self.expediter.late.add(self.cx.clock.now(), id);
+        let id = self.log_signed(node, cx, entry)?;
+        self.insert_own_blocks(node, cx, Some(id));
+        if is_receive && node.full().is_some() {
+            node.late_blocks.add(cx.clock.now(), id);
         }
         Ok(id)
     }
@@ -538,62 +520,72 @@ impl<D: Disk> Device<D> {
     /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
     /// the block's past, its entry in the wallet log, and the block in the role's log. Otherwise recovery could find a
     /// receive without its send, or a payment without the key that stops a retry from paying again.
-    pub(crate) fn log_signed(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+    pub(crate) fn log_signed(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        entry: LogEntry,
+    ) -> Result<BlockId, Refusal> {
         let LogEntry::Signed { block, .. } = &entry else { unreachable!("the owner proposes only blocks") };
         if self.is_guard_unwritable() {
             return Err(Refusal::StorageFull);
         }
         let last = self.account.as_ref().and_then(|account| account.last_signed);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
-        if !extends_last && !self.role.is_durable() {
-            self.keep_all();
+        if !extends_last && !node.role.is_durable() {
+            self.keep_all(node, cx);
         }
-        let (network, id) = (self.role.network(), self.role.network().id(block));
+        let (network, id) = (node.role.network(), node.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
-        account.owner.note_new_block(&*self.role.view(), id, block);
+        account.owner.note_new_block(&*node.role.view(), id, block);
         let mut entries = account.owner.unlogged_for_advice();
-        entries.extend(account.owner.entries_before(&*self.role.view(), block));
+        entries.extend(account.owner.entries_before(&*node.role.view(), block));
         entries.push(entry);
         for entry in entries {
-            if !self.cx.is_sound() || account.write(network, entry).is_err() {
+            if !cx.is_sound() || account.write(network, entry).is_err() {
                 return Err(Refusal::StorageFull);
             }
         }
-        (account.last_signed, account.has_signed, self.sleep.has_news) = (Some(id), true, true);
+        (account.last_signed, account.has_signed, cx.has_news) = (Some(id), true, true);
         Ok(id)
     }
 
     /// Gives the role the owner's blocks that it lacks. `signed` is a new one that the neighbours should hear of.
-    pub(crate) fn insert_own_blocks(&mut self, signed: Option<BlockId>) {
+    pub(crate) fn insert_own_blocks(&mut self, node: &mut Node<D>, cx: &Context<D>, signed: Option<BlockId>) {
         let Some(account) = &mut self.account else { return };
-        account.owner.insert_own_blocks(|run, source| self.role.insert_own_run(&self.cx, run, source));
-        self.role.finish_inserting(signed);
+        account.owner.insert_own_blocks(|run, source| node.role.insert_own_run(cx, run, source));
+        node.role.finish_inserting(signed);
     }
 
     /// Records the receipts that a full disk has held up, and the payments that the ledger has anchored.
-    fn poll_saved(&mut self) {
+    fn poll_saved(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         let Some(account) = &mut self.account else { return };
         for (id, witness) in std::mem::take(&mut account.unlogged_receipts).into_iter().rev() {
-            self.note_confirmed(id, witness);
+            self.note_confirmed(node, cx, id, witness);
         }
-        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
-            if !self.record_saved(entry) {
+        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*node.role.view())) {
+            if !self.record_saved(node, cx, entry) {
                 break;
             }
         }
     }
 
     /// A payment is saved only once the log says so. Returns false if there is no room for that yet.
-    pub(crate) fn record_saved(&mut self, entry: LogEntry) -> bool {
+    pub(crate) fn record_saved(&mut self, node: &Node<D>, cx: &mut Context<D>, entry: LogEntry) -> bool {
         let LogEntry::Saved { id, witness, .. } = entry else { unreachable!("no other entry saves a payment") };
         let account = self.account.as_mut().expect("only an owner has payments");
         if account.log.write(&entry).is_err() {
             account.unlogged_receipts.insert(id, witness);
-            self.cx.clock.wake_after(Timer::Retry);
+            cx.clock.wake_after(Timer::Retry);
             return false;
         }
         account.has_saved = true;
-        self.cx.actions.extend(account.owner.record(self.role.network(), entry).into_iter().map(Action::Saved));
+        cx.actions.extend(account.owner.record(node.role.network(), entry).into_iter().map(Action::Saved));
         true
+    }
+
+    /// The same for its owner's account. It then signs nothing, and enrols nobody.
+    pub fn is_owner_closed(&self, node: &Node<D>) -> bool {
+        self.owner().is_some_and(|owner| node.is_closed(&owner.address()))
     }
 }

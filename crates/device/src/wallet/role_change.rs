@@ -7,37 +7,23 @@
 
 use std::io;
 
-use kestrel_lattice::BlockId;
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::LogEntry;
 
 use crate::node::any_role::AnyRole;
 use crate::node::other_role::OtherRole;
-use crate::{Device, ROOTS_FILE};
+use crate::{Context, Node, ROOTS_FILE, Wallet};
 
-impl<D: Disk> Device<D> {
-    /// Whether the other role may have shown a payment, or shown it as final, and this one cannot yet.
-    pub(crate) fn is_behind_other_role(&self) -> bool {
-        let awaited = self.role.other_role().awaited(self.role.network());
-        match &self.role {
-            _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => {
-                let has_untried_proofs = full.other_role.proofs.is_some() && full.other_role.tried.is_none();
-                full.lattice.last_checkpoint().0 < awaited || has_untried_proofs
-            }
-            AnyRole::Light(_) => awaited > 0,
-        }
-    }
-
+impl<D: Disk> Wallet<D> {
     /// Gives a full node the light log's proofs, once it has the settled blocks that they start from.
     ///
     /// The light wallet has checked them and bounded their size, so no cap applies.
-    pub(crate) fn import_light_proofs(&mut self) {
-        let AnyRole::Full(full) = &mut self.role else { return };
-        let (lattice, other, clock) = (&mut full.lattice, &mut full.other_role, &self.cx.clock);
+    pub(crate) fn import_light_proofs(&mut self, node: &mut Node<D>, cx: &Context<D>) {
+        let AnyRole::Full(full) = &mut node.role else { return };
+        let (lattice, other, clock) = (&mut full.lattice, &mut full.other_role, &cx.clock);
         let Some(proofs) = &other.proofs else { return };
-        if self.cx.storage_full || lattice.last_checkpoint().0 < other.awaited(lattice.network()) {
+        if cx.storage_full || lattice.last_checkpoint().0 < other.awaited(lattice.network()) {
             return;
         }
         if other.tried.is_some_and(|(len, at)| len == lattice.len() || !clock.expired(Timer::Retry, at)) {
@@ -58,34 +44,30 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    pub(crate) fn was_final_in_other_role(&self, send: &BlockId) -> bool {
-        self.role.other_role().finals.contains(send)
-    }
-
     /// Copies the other role's losses to the wallet log, since a light wallet stops reading the block log.
-    pub(crate) fn log_other_losses(&mut self) -> io::Result<()> {
+    pub(crate) fn log_other_losses(&mut self, node: &Node<D>) -> io::Result<()> {
         let Some(account) = &mut self.account else { return Ok(()) };
-        for (send, loss) in &self.role.other_role().losses {
+        for (send, loss) in &node.role.other_role().losses {
             // A full disk must not stop the start. The other log is read again at the next.
             if !account.owner.knows_of_loss(send)
-                && account.write(self.role.network(), LogEntry::Lost(*send, *loss)).is_ok()
+                && account.write(node.role.network(), LogEntry::Lost(*send, *loss)).is_ok()
             {
                 account.sync()?;
             }
         }
-        account.owner.note_losses(self.role.other_role().losses.clone());
+        account.owner.note_losses(node.role.other_role().losses.clone());
         Ok(())
     }
 
     /// Ends a light wallet's wait for good, once it has got that far. Payments from `first_new` on are new in this run.
-    pub(crate) fn poll_other_role(&mut self, first_new: u32) {
-        let AnyRole::Light(light) = &self.role else { return };
-        let awaited = light.other_role.awaited(self.role.network());
-        if awaited == 0 || !light.wallet.has_verdicts_from(&self.cx.clock, awaited, first_new) || !self.keep_all() {
+    pub(crate) fn poll_other_role(&mut self, node: &mut Node<D>, cx: &mut Context<D>, first_new: u32) {
+        let AnyRole::Light(light) = &node.role else { return };
+        let awaited = light.other_role.awaited(node.role.network());
+        if awaited == 0 || !light.wallet.has_verdicts_from(&cx.clock, awaited, first_new) || !self.keep_all(node, cx) {
             return;
         }
-        self.cx.disk.remove(ROOTS_FILE);
-        if let AnyRole::Light(light) = &mut self.role {
+        cx.disk.remove(ROOTS_FILE);
+        if let AnyRole::Light(light) = &mut node.role {
             light.other_role = OtherRole::default();
             light.wallet.forget_absent_payments();
         }

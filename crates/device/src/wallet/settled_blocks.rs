@@ -12,7 +12,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::{Keep, LogEntry, Message};
 
-use crate::{Context, Device};
+use crate::{Context, Node, Wallet};
 
 /// Each answer reads the whole wallet log. All neighbours together get so many at once.
 const ANSWERS: u32 = 4;
@@ -21,74 +21,65 @@ pub(crate) fn meter() -> Meter<()> {
     Meter::new(ANSWERS, Timer::OwnBlockRefetch.period())
 }
 
-impl<D> Context<D> {
-    /// Whether a neighbour claims no route to the ledger, or has not done so yet.
-    pub(crate) fn may_be_cut_off(&self, peer: Peer) -> bool {
-        !peer.is_circuit() && self.router.heard(peer).is_none_or(|route| route.destination != Destination::Ledger)
-    }
-
-    /// Whether it is also known to be a full node, which will then get no checkpoint.
-    fn is_cut_off_full_node(&self, peer: Peer) -> bool {
-        // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
-        let is_full = self.neighbours.get(&peer).is_some_and(|it| it.head_exchange.has_answered() && !it.is_light);
-        is_full && self.may_be_cut_off(peer)
-    }
-}
-
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf.
-    pub(crate) fn give_settled_blocks(&mut self, peer: Peer, want: Want) {
+    pub(crate) fn give_settled_blocks(&mut self, node: &Node<D>, cx: &mut Context<D>, peer: Peer, want: Want) {
         let (Item::Chain(id), Some(known)) = (want.item, want.known) else { return };
-        let Some(leaf) = self.own_leaf_after(known) else { return };
-        if id.account != leaf.account || !self.cx.is_cut_off_full_node(peer) {
+        let Some(leaf) = own_leaf_after(node, cx, known) else { return };
+        if id.account != leaf.account || !cx.is_cut_off_full_node(peer) {
             return;
         }
-        if self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq) {
+        if cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq) {
             return;
         }
-        let Some(entries) = self.read_log_within_budget() else { return };
-        self.cx.neighbour(peer).room.given_after = Some(known.seq);
-        if let Some(run) = page_between(self.role.network(), entries, known, id) {
-            self.cx.send(peer, Message::Keep(Keep { id, evidence: Evidence::of_run(run) }));
+        let Some(entries) = self.read_log_within_budget(cx) else { return };
+        cx.neighbour(peer).room.given_after = Some(known.seq);
+        if let Some(run) = page_between(node.role.network(), entries, known, id) {
+            cx.send(peer, Message::Keep(Keep { id, evidence: Evidence::of_run(run) }));
         }
     }
 
     /// The same for a node that is out of her range and has answered her query, if she has signed since. The blocks go with the next one.
-    pub(crate) fn route_settled_blocks(&mut self, signed: &SignedConfirmation) {
-        let (node, confirmation) = (signed.key.address(), &signed.confirmation);
+    pub(crate) fn route_settled_blocks(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        signed: &SignedConfirmation,
+    ) {
+        let (answerer, confirmation) = (signed.key.address(), &signed.confirmation);
         let Some(known) = confirmation.head else { return };
-        let Some(leaf) = self.own_leaf_after(known) else { return };
-        let Some(last) = self.role.view().head() else { return };
-        let is_in_range = self.cx.neighbours.values().any(|it| it.address == node);
+        let Some(leaf) = own_leaf_after(node, cx, known) else { return };
+        let Some(last) = node.role.view().head() else { return };
+        let is_in_range = cx.neighbours.values().any(|it| it.address == answerer);
         let is_cut_off = confirmation.destination != Destination::Ledger;
         if is_in_range || !is_cut_off || confirmation.counter > 1 || last.seq <= leaf.seq {
             return;
         }
-        let Some(entries) = self.read_log_within_budget() else { return };
-        let page = page_between(self.role.network(), entries, known, last);
-        if let (Some(run), Some(wallet)) = (page, self.role.wallet_mut()) {
+        let Some(entries) = self.read_log_within_budget(cx) else { return };
+        let page = page_between(node.role.network(), entries, known, last);
+        if let (Some(run), Some(wallet)) = (page, node.role.wallet_mut()) {
             wallet.deliver_settled_page(Evidence::of_run(run));
         }
     }
 
-    /// The head of a light wallet's own newest leaf, if that is beyond this block.
-    fn own_leaf_after(&self, known: BlockId) -> Option<BlockId> {
-        let leaf = self.light_wallet()?.held().leaves(&self.cx.identity.address()).next()?.leaf.head;
-        if known.seq < leaf.seq { Some(leaf) } else { None }
-    }
-
-    fn read_log_within_budget(&mut self) -> Option<Vec<LogEntry>> {
-        if !self.log_reads.take(self.cx.clock.now(), ()) {
+    fn read_log_within_budget(&mut self, cx: &mut Context<D>) -> Option<Vec<LogEntry>> {
+        if !self.log_reads.take(cx.clock.now(), ()) {
             return None;
         }
-        match self.read_wallet_log() {
+        match self.read_wallet_log(cx) {
             Ok(entries) => Some(entries),
             Err(error) => {
-                self.cx.note_sync(Err(error));
+                cx.note_sync(Err(error));
                 None
             }
         }
     }
+}
+
+/// The head of a light wallet's own newest leaf, if that is beyond this block.
+fn own_leaf_after<D: Disk>(node: &Node<D>, cx: &Context<D>, known: BlockId) -> Option<BlockId> {
+    let leaf = node.light_wallet()?.held().leaves(&cx.identity.address()).next()?.leaf.head;
+    if known.seq < leaf.seq { Some(leaf) } else { None }
 }
 
 /// The first page of the blocks after `known` that lead to `last`. None if the log lacks any, as it may after a lost disk.

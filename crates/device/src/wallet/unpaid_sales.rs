@@ -12,7 +12,7 @@ use kestrel_wallet::history::Direction;
 use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{Owner, Payment, View};
 
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 /// A loser's retry is sought among so many of the latest payments at its price.
 const MOST_RIVALS: usize = 8;
@@ -93,17 +93,17 @@ fn possible_retries<'a>(view: &dyn View, sends: &'a [Alike]) -> impl Iterator<It
     })
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Finds the owner's unpaid sales in her history, which must be up to date. Says whether that must be reviewed again.
-    pub(crate) fn review_unpaid_sales(&mut self) -> bool {
+    pub(crate) fn review_unpaid_sales(&mut self, node: &Node<D>, cx: &mut Context<D>) -> bool {
         let Some(owner) = self.owner() else { return false };
-        let (view, mut sales, mut evidence) = (self.role.view(), BTreeMap::new(), Vec::new());
+        let (view, mut sales, mut evidence) = (node.role.view(), BTreeMap::new(), Vec::new());
         // A light wallet does not know where the payer's chain forked.
         let precedes = |winner: &BlockId, loser: &BlockId| {
             winner.seq < loser.seq && view.number_of(winner) < view.number_of(loser)
         };
         let mut pairs = Vec::new();
-        for sends in self.incomes_like_lost_sales(owner, &*view).into_values() {
+        for sends in self.incomes_like_lost_sales(cx, owner, &*view).into_values() {
             pairs.extend(possible_retries(&*view, &sends).filter(|(loser, winner)| !precedes(winner, loser)));
             let mut unpaid = unpaid(&*view, &sends, precedes);
             unpaid.retain(|loser, _| !owner.has_declared(Purpose::Waives(*loser)));
@@ -117,18 +117,18 @@ impl<D: Disk> Device<D> {
         }
         drop(view);
         self.notes.hand_back(evidence);
-        self.discharge_retried_incomes(pairs);
+        self.discharge_retried_incomes(cx, pairs);
         let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales));
-        self.sleep.has_news |= is_news;
+        cx.has_news |= is_news;
         is_news
     }
 
     /// What the owner can show the agency of a lost payment to her, if she holds that its sale is unpaid.
-    /// Call it straight after [`Device::review_history`] has said that no work is left.
-    pub fn contest(&self, loser: &BlockId) -> Option<Contest> {
-        let (owner, view) = (self.owner()?, self.role.view());
+    /// Call it straight after [`Wallet::review_history`] has said that no work is left.
+    pub fn contest(&self, node: &Node<D>, cx: &Context<D>, loser: &BlockId) -> Option<Contest> {
+        let (owner, view) = (self.owner()?, node.role.view());
         let terms = (loser.account, owner.lost_income(&*view, loser)?.amount);
-        let mut sends = self.incomes_like_lost_sales(owner, &*view).remove(&terms).unwrap_or_default();
+        let mut sends = self.incomes_like_lost_sales(cx, owner, &*view).remove(&terms).unwrap_or_default();
         // Those that follow the fork matter, and they are the nearest to the loser.
         sends.sort_by_key(|send| (send.id != *loser, send.id.seq < loser.seq, send.id.seq.abs_diff(loser.seq)));
         let notes = sends.iter().filter_map(|send| self.notes.signed(&send.id)).take(Contest::MOST_NOTES);
@@ -136,7 +136,12 @@ impl<D: Disk> Device<D> {
     }
 
     /// By payer and face amount, the payments to the owner that look like a lost one which has answered a request, or is owed.
-    fn incomes_like_lost_sales(&self, owner: &Owner, view: &dyn View) -> BTreeMap<(Address, Amount), Vec<Alike>> {
+    fn incomes_like_lost_sales(
+        &self,
+        cx: &Context<D>,
+        owner: &Owner,
+        view: &dyn View,
+    ) -> BTreeMap<(Address, Amount), Vec<Alike>> {
         let (entries, mut groups) = (owner.history().entries(), BTreeMap::new());
         for number in owner.history().lost_incomes() {
             let Some(payment) = view.listed(number) else { continue };
@@ -153,7 +158,7 @@ impl<D: Disk> Device<D> {
             }
         }
         let Some(dearest) = groups.keys().map(|(_, face)| face.cents()).max() else { return groups };
-        let her_address = self.cx.identity.address();
+        let her_address = cx.identity.address();
         for (number, entry) in entries.iter().filter(|(_, it)| it.cents <= dearest) {
             let Some(payment) = view.listed(*number) else { continue };
             // If she is the payer's heir she repays herself, and her history lists that as outgoing.

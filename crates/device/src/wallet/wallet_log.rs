@@ -7,19 +7,19 @@ use kestrel_lattice::BlockId;
 use kestrel_store::{Disk, ReplaceError};
 use kestrel_wallet::{LogEntry, Owner, View};
 
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 /// The wallet log may grow by this fraction of the slack that the light wallet's own log has.
 const SLACK_DIVISOR: usize = 16;
 
-impl<D: Disk> Device<D> {
-    pub(crate) fn compact_wallet_log(&mut self) {
-        let is_light = self.light_wallet().is_some();
-        let (Some(account), cx) = (&mut self.account, &mut self.cx) else { return };
+impl<D: Disk> Wallet<D> {
+    pub(crate) fn compact_wallet_log(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let is_light = node.light_wallet().is_some();
+        let Some(account) = &mut self.account else { return };
         if !is_light || !cx.is_sound() || !account.log.is_overgrown(cx.config.light_slack_bytes / SLACK_DIVISOR) {
             return;
         }
-        let view = self.role.view();
+        let view = node.role.view();
         account.owner.forget_dropped_arrivals(&*view);
         let thin = |entries| thin(&account.owner, &*view, entries);
         match account.log.compact(&mut cx.disk, &cx.identity.address(), thin) {

@@ -77,7 +77,7 @@ pub enum Error {
 impl<D: Disk> Device<D> {
     /// The right to read a file, unless a large merge or another file has it.
     pub fn permit_for_file(&self) -> Result<FilePermit, Error> {
-        let full = self.full().filter(|_| self.role.has_owner()).ok_or(Error::WrongRole)?;
+        let full = self.node.full().filter(|_| self.node.role.has_owner()).ok_or(Error::WrongRole)?;
         full.sessions.permit_for_file().ok_or(Error::Busy)
     }
 }

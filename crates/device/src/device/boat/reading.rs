@@ -114,10 +114,10 @@ impl<R> Reading<R> {
 impl<D: Disk> Device<D> {
     /// Does the device's next brief part of the reading. Flush before the next.
     pub fn read_boat_file<R>(&mut self, reading: &mut Reading<R>) -> Result<(), Error> {
-        self.sleep.has_news = true;
+        self.cx.has_news = true;
         let stage = std::mem::replace(&mut reading.stage, Stage::Ended);
         let next = self.next_stage(reading, stage);
-        self.note_lattice_head();
+        self.wallet.note_lattice_head(&mut self.node, &self.cx);
         if let Ok(Stage::Ended) | Err(_) = next {
             reading.permit = None;
         }
@@ -128,8 +128,8 @@ impl<D: Disk> Device<D> {
     fn next_stage<R>(&mut self, reading: &mut Reading<R>, stage: Stage) -> Result<Stage, Error> {
         let base = reading.file.header.base.0;
         // A bundle's start syncs the log, and a new ledger key may write it.
-        self.sync_signed();
-        let (full, cx) = (self.role.full_mut().ok_or(Error::WrongRole)?, &mut self.cx);
+        self.wallet.sync_signed(&mut self.cx);
+        let (full, cx) = (self.node.role.full_mut().ok_or(Error::WrongRole)?, &mut self.cx);
         if !cx.is_sound() {
             reading.permit.take().into_iter().for_each(|permit| full.suspend_file(cx, permit));
             return Err(Error::NoRoom);
@@ -175,7 +175,7 @@ impl<D: Disk> Device<D> {
         if counts_base(self)
             && let Some(handover) = &file.header.handover
         {
-            self.role.follow_key_rotation(&mut self.cx, handover);
+            self.node.role.follow_key_rotation(&mut self.cx, handover);
         }
         // The new key may have voided it.
         if counts_base(self) { Ok(()) } else { Err(Error::Gap(number)) }

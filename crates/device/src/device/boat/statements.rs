@@ -27,7 +27,7 @@ pub(super) enum Statement {
 impl<D: Disk> Device<D> {
     pub(super) fn statements(&self) -> Vec<Statement> {
         // The newest root's checkpoint may not count yet.
-        let roots = self.full().into_iter().flat_map(|full| [full.proving_root(), self.state_root()]).flatten();
+        let roots = self.node.full().into_iter().flat_map(|full| [full.proving_root(), self.state_root()]).flatten();
         let mut statements = Vec::from_iter(roots.map(Statement::Root));
         for batch in self.named_winners().batches().values() {
             statements.push(Statement::Winners(WinnerMessage::of(self.network(), batch.clone())));
@@ -44,12 +44,12 @@ impl<D: Disk> Device<D> {
         match statement {
             // A later root would leave the node waiting for checkpoints that no link brings.
             Statement::Root(root) if root.number > self.lattice().last_checkpoint().0 => {}
-            Statement::Root(root) => self.full_mut().into_iter().for_each(|full| full.take_root(NOBODY, root)),
-            Statement::Standings(message) => _ = self.standings.hear(&mut self.role, NOBODY, message),
-            Statement::Winners(message) => _ = self.standings.hear_winners(&self.role, NOBODY, message),
+            Statement::Root(root) => self.node.full_mut().into_iter().for_each(|full| full.take_root(NOBODY, root)),
+            Statement::Standings(message) => _ = self.node.standings.hear(&mut self.node.role, NOBODY, message),
+            Statement::Winners(message) => _ = self.node.standings.hear_winners(&self.node.role, NOBODY, message),
             Statement::WriteOff(list, signature) => {
                 let message = WriteOffMessage::Supply(list, signature);
-                self.write_offs.receive(&mut self.cx, &mut self.role, NOBODY, message);
+                self.node.write_offs.receive(&mut self.cx, &mut self.node.role, NOBODY, message);
             }
         }
     }

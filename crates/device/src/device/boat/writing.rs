@@ -69,7 +69,7 @@ impl<D: Disk> Device<D> {
 
     /// Copies a slice out of the lattice. Flush before the next [`Writing::work`], so that nothing leaves unsynced.
     pub fn write_boat_file<W: Write>(&mut self, writing: &mut Writing<W>) -> Result<(), Error> {
-        self.sleep.has_news = true;
+        self.cx.has_news = true;
         if self.lattice().verdict_resets() != writing.resets {
             writing.holds = None;
             return Err(Error::Busy);

@@ -105,7 +105,7 @@ impl<D: Disk> Device<D> {
     /// Begins a flush.
     pub(crate) fn poll_circuits(&mut self) {
         self.take_circuit_events();
-        if self.full().is_none() {
+        if self.node.full().is_none() {
             let (Circuits { splicer, switch, .. }, cx) = (&mut self.circuits, &self.cx);
             return splicer.poll(&cx.clock, &cx.router, switch, |peer| !cx.is_light(peer));
         }
@@ -127,7 +127,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether a circuit has outlived the partition that it was for. It would carry gossip and news of every checkpoint for ever.
     fn is_left_over(&self, end: &End) -> bool {
-        let (Some(full), Some(peer), clock) = (self.full(), end.peer, &self.cx.clock) else { return false };
+        let (Some(full), Some(peer), clock) = (self.node.full(), end.peer, &self.cx.clock) else { return false };
         end.is_from_partition
             && full.feed.upstream(clock).is_some_and(|source| source != peer || self.circuits.is_in_tree())
             && !full.feed.is_feeding(peer)
@@ -241,14 +241,14 @@ impl<D: Disk> Device<D> {
             } else if end.unrecorded.is_empty() {
                 return;
             } else {
-                return self.ask_to_record(leg.peer);
+                return self.node.ask_to_record(&mut self.cx, leg.peer);
             }
         }
     }
 
     fn seal_bytes(&mut self, leg: Leg, stream: Stream, messages: &[u8]) {
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
-        let sealed = end.tunnel.seal(self.role.network(), &self.cx.identity.key, stream, messages);
+        let sealed = end.tunnel.seal(self.node.role.network(), &self.cx.identity.key, stream, messages);
         // Other circuits carry some of these messages too, and a link sends equal cells only once.
         let (signature, mut rest) = sealed.split_at(sealed.len() - messages.len());
         let mut parts = vec![signature];
@@ -268,7 +268,7 @@ impl<D: Disk> Device<D> {
     fn hear_far_end(&mut self, leg: Leg, data: Data) -> Result<(), Broken> {
         let (ours, now) = (self.cx.identity.key.public(), self.cx.clock.now());
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return Ok(()) };
-        match end.tunnel.hear(self.role.network(), &ours, data)? {
+        match end.tunnel.hear(self.node.role.network(), &ours, data)? {
             Heard::Part => {}
             Heard::Greeting(theirs) if ours.address() > theirs.address() => self.seal_bytes(leg, Stream::Control, &[]),
             Heard::Greeting(_) => {}

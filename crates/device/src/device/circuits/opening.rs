@@ -75,13 +75,13 @@ impl<D: Disk> Device<D> {
     /// The light neighbours that are worth a probe, in order. There are none in a mesh that is cut off from the ledger, unless
     /// this node has yet to catch up with anybody.
     fn relays(&self) -> Vec<(Address, Peer)> {
-        let (cx, ledger) = (&self.cx, self.role.network().ledger());
+        let (cx, ledger) = (&self.cx, self.node.role.network().ledger());
         if cx.identity.key.public() == *ledger || cx.neighbours.values().any(|neighbour| neighbour.key == *ledger) {
             return Vec::new();
         }
         let mut relays = Vec::new();
         for (peer, route) in cx.router.routed_neighbours() {
-            if cx.is_light(peer) && (route.destination == Destination::Ledger || !self.role.is_caught_up()) {
+            if cx.is_light(peer) && (route.destination == Destination::Ledger || !self.node.role.is_caught_up()) {
                 relays.push((cx.address_of(peer), peer));
             }
         }
@@ -92,14 +92,14 @@ impl<D: Disk> Device<D> {
     /// The wait starts again with each piece of evidence. So it does when the ledger comes back within reach, since the circuit
     /// along the route deserves its chance, but not when a route merely flaps.
     fn watch_progress(&mut self, has_relays: bool) {
-        let AnyRole::Full(full) = &self.role else { return };
+        let AnyRole::Full(full) = &self.node.role else { return };
         let (opener, clock) = (&mut self.circuits.opener, &self.cx.clock);
-        let newest_root = self.role.newest_root().map_or(0, |root| root.number);
+        let newest_root = self.node.role.newest_root().map_or(0, |root| root.number);
         let has_evidence = opener.progress.observe(clock, &full.lattice, newest_root);
         // A ledger that has nothing to sign shows that in its heartbeats.
         let is_level =
             self.cx.floor.ledger_checkpoint().is_some_and(|number| number <= full.lattice.last_checkpoint().0);
-        let lacks_nothing = is_level && full.lattice.provisional() == 0 && self.role.is_caught_up();
+        let lacks_nothing = is_level && full.lattice.provisional() == 0 && self.node.role.is_caught_up();
         let was_alone = opener.alone_since.is_some_and(|since| clock.now() >= since + Timer::RouteEcho.period());
         if has_evidence || lacks_nothing || was_alone {
             (opener.waiting_since, opener.probes.count) = (clock.now(), 0);
@@ -109,12 +109,13 @@ impl<D: Disk> Device<D> {
 
     fn is_probe_due(&self) -> bool {
         let (Opener { probes, waiting_since, .. }, clock) = (&self.circuits.opener, &self.cx.clock);
-        let patience = if self.role.is_caught_up() { Timer::NoProgress } else { Timer::NoFirstSession };
+        let patience = if self.node.role.is_caught_up() { Timer::NoProgress } else { Timer::NoFirstSession };
         if !clock.expired(patience, *waiting_since) || !clock.reached(probes.next_at) {
             return false;
         }
         let Some(end) = probes.last.and_then(|leg| self.circuits.ends.get(&leg)) else { return true };
-        let is_merging = end.peer.zip(self.full()).is_some_and(|(peer, full)| full.sessions.is_bringing(clock, peer));
+        let is_merging =
+            end.peer.zip(self.node.full()).is_some_and(|(peer, full)| full.sessions.is_bringing(clock, peer));
         !is_merging && clock.expired(Timer::Probe, probes.last_at)
     }
 

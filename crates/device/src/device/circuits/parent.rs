@@ -107,7 +107,7 @@ impl<D: Disk> Device<D> {
         }
         let own = (route.links(), self.cx.identity.address());
         let is_nearer = end.far_depth.is_some_and(|depth| (usize::from(depth), far) < own);
-        is_nearer || self.full().is_some_and(|full| full.feed.upstream(&self.cx.clock) == Some(peer))
+        is_nearer || self.node.full().is_some_and(|full| full.feed.upstream(&self.cx.clock) == Some(peer))
     }
 
     fn open_along_route(&mut self, next_hop: Peer) {
@@ -121,7 +121,7 @@ impl<D: Disk> Device<D> {
         let has_parent = self.upward_circuits().next().is_some();
         let reaches_ledger = self.route().is_some_and(|route| route.destination == Destination::Ledger);
         // A circuit from a partition is left alone until it has brought the backlog.
-        let is_fed = self.full().is_some_and(|full| full.feed.upstream(&self.cx.clock).is_some());
+        let is_fed = self.node.full().is_some_and(|full| full.feed.upstream(&self.cx.clock).is_some());
         let should_join_tree = reaches_ledger && is_fed && !self.circuits.is_in_tree();
         let Circuits { parent, ends, .. } = &mut self.circuits;
         let improvable = current.and_then(|leg| ends.get_mut(&leg)).filter(|end| end.rejoins_left > 0);
@@ -159,11 +159,21 @@ impl<D: Disk> Device<D> {
     fn depth(&self) -> u8 {
         match self.route() {
             Some(route)
-                if route.destination == Destination::Ledger && self.full().is_some_and(|it| it.is_serving()) =>
+                if route.destination == Destination::Ledger && self.node.full().is_some_and(|it| it.is_serving()) =>
             {
                 route.links().try_into().unwrap_or(UNREACHABLE)
             }
             _ => UNREACHABLE,
+        }
+    }
+
+    pub(crate) fn next_full_node_to_ledger(&self) -> Option<Peer> {
+        if self.route()?.destination != Destination::Ledger {
+            None
+        } else if self.light_next_hop().is_some() {
+            self.upward_circuits().next()
+        } else {
+            self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer))
         }
     }
 }

@@ -5,7 +5,6 @@
 //! 200 bytes whatever the chain's length, and only the owner's key can make one. The ledger names it in answer to her head
 //! query, and she then waits for the chain. If she has left the witness and the chain is short, it follows the same way.
 
-mod late;
 mod queue;
 
 use std::time::Duration;
@@ -16,11 +15,11 @@ use kestrel_proof::{Builder, Conflict, Evidence, FullProver, Prover};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
-use self::late::{LateBlocks, Part};
 use self::queue::Queue;
 use crate::node::any_role::AnyRole;
 use crate::node::full::Full;
 use crate::node::full::conflicts::is_shown;
+use crate::node::late_blocks::Part;
 use crate::{Device, Message};
 
 /// The most bytes of a head, with its account's `open`, and of a chain.
@@ -31,14 +30,13 @@ const HEAD_RATE: u32 = 2 << 10;
 const CHAIN_RATE: u32 = 1 << 10;
 
 pub(crate) struct Expediter {
-    pub late: LateBlocks,
     heads: Queue,
     chains: Queue,
 }
 
 impl Expediter {
     pub fn new() -> Self {
-        Self { late: LateBlocks::default(), heads: Queue::new(HEAD_RATE), chains: Queue::new(CHAIN_RATE) }
+        Self { heads: Queue::new(HEAD_RATE), chains: Queue::new(CHAIN_RATE) }
     }
 
     fn push(&mut self, now: Duration, from: Option<Peer>, evidence: Evidence) {
@@ -57,10 +55,10 @@ impl<D: Disk> Device<D> {
         if evidence.bytes() > CHAIN_BYTES {
             return;
         }
-        if self.full().is_some() {
-            let Ok(verified) = self.role.admit(&mut self.cx, peer, evidence.clone()) else { return };
-            self.note_own_blocks(&verified);
-            self.note_proved_conflict(&verified);
+        if self.node.full().is_some() {
+            let Ok(verified) = self.node.role.admit(&mut self.cx, peer, evidence.clone()) else { return };
+            self.wallet.note_own_blocks(&mut self.node, &self.cx, &verified);
+            self.node.note_proved_conflict(&self.cx, &verified);
         }
         if self.hop_to_ledger().is_some_and(|next_hop| next_hop != peer) && !self.has_uploaded(&evidence) {
             self.expediter.push(self.cx.clock.now(), Some(peer), evidence);
@@ -69,7 +67,7 @@ impl<D: Disk> Device<D> {
 
     /// On a full node that has just been given this proof, sends it on if its blocks could not be kept. See `standings::unheld`.
     pub(crate) fn expedite_conflict(&mut self, peer: Peer, conflict: &Conflict, proof: Evidence) {
-        let Some(full) = self.full() else { return };
+        let Some(full) = self.node.full() else { return };
         if !is_shown(&full.lattice, conflict) && !full.standings.clears(conflict) {
             self.expediter.push(self.cx.clock.now(), Some(peer), proof);
         }
@@ -79,21 +77,21 @@ impl<D: Disk> Device<D> {
     pub(crate) fn expedite_late_blocks(&mut self) {
         let next_hop = self.hop_to_ledger();
         let gateway = self.route().and_then(|route| route.gateway());
-        self.expediter.late.follow_gateway(gateway);
+        self.node.late_blocks.follow_gateway(gateway);
         if next_hop.is_some() {
             self.review_late_blocks();
             let is_absent = |id: &BlockId| {
                 id.account != self.cx.identity.address()
                     && !self.cx.neighbours.iter().any(|(peer, it)| !peer.is_circuit() && it.address == id.account)
             };
-            for (id, part) in self.expediter.late.take_due(&self.cx.clock, is_absent) {
+            for (id, part) in self.node.late_blocks.take_due(&self.cx.clock, is_absent) {
                 let evidence = self.evidence_to_expedite(&id, part);
                 if !self.has_uploaded(&evidence) {
                     self.expediter.push(self.cx.clock.now(), None, evidence);
                 }
             }
         } else {
-            self.expediter.late.lose_route();
+            self.node.late_blocks.lose_route();
         }
         // The nearest neighbour keeps changing then, and all would be sent again to each.
         if gateway.is_none() && self.cx.floor.is_losing_ledger(&self.cx.clock) {
@@ -108,27 +106,27 @@ impl<D: Disk> Device<D> {
 
     /// Whether this is a gateway whose gossip has these blocks. They only look late, since the ledger is pacing its pushes.
     fn has_uploaded(&self, evidence: &Evidence) -> bool {
-        let (Some(full), Some(uplink)) = (self.full(), self.hop_to_ledger()) else { return false };
+        let (Some(full), Some(uplink)) = (self.node.full(), self.hop_to_ledger()) else { return false };
         let is_held = |run: &Run| run.last_id(full.lattice.network()).is_ok_and(|id| full.lattice.find(&id).is_some());
         full.gossip.is_paced(uplink) && !full.sessions.is_paused_by(uplink) && evidence.runs.iter().all(is_held)
     }
 
     fn review_late_blocks(&mut self) {
-        match &self.role {
+        match &self.node.role {
             AnyRole::Light(light) => {
                 let blocks = light.wallet.undelivered_witnessed(&self.cx.clock);
-                self.expediter.late.replace_all(self.cx.clock.now(), blocks);
+                self.node.late_blocks.replace_all(self.cx.clock.now(), blocks);
             }
             AnyRole::Full(full) => {
                 let has_no_gossip = self.light_next_hop().is_some()
                     && self.upward_circuits().all(|peer| full.sessions.is_paused_by(peer));
-                self.expediter.late.follow_lattice(&self.cx.clock, &full.lattice, has_no_gossip);
+                self.node.late_blocks.follow_lattice(&self.cx.clock, &full.lattice, has_no_gossip);
             }
         }
     }
 
     fn evidence_to_expedite(&self, id: &BlockId, part: Part) -> Evidence {
-        match &self.role {
+        match &self.node.role {
             AnyRole::Full(full) => {
                 let anchored = full.lattice.account(&id.account).map_or(0, |account| full.lattice.anchored(account));
                 let (prover, anchored) = (FullProver::new(&full.lattice, None), anchored.saturating_sub(1));

@@ -18,7 +18,7 @@ use kestrel_sync::{Meter, Peer, Timer};
 
 use crate::message::closing::{ClosingMessage, MOST_A_PAGE, OrdersPage, OrdersQuestion};
 use crate::node::any_role::AnyRole;
-use crate::{Context, Device, Message};
+use crate::{Context, Message, Node};
 
 /// It exists while the disk is known to lack orders.
 const LOST_FILE: &str = "closing-orders-lost.log";
@@ -67,29 +67,28 @@ impl Default for CatchUp {
 }
 
 /// The agency's side.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Whether the ledger may have an order to close an account that this node lacks.
-    pub(crate) fn awaits_closing_orders(&self) -> bool {
+    pub(crate) fn awaits_closing_orders(&self, cx: &Context<D>) -> bool {
         let Some(asking) = &self.closing_orders.catch_up.asking else { return false };
         if asking.has_lost_orders {
             return true;
         }
-        let has_had_its_time = asking.first_asked_at.is_some_and(|at| self.cx.clock.expired(Timer::Hearsay, at));
-        next_hop(&self.cx).is_some() && !has_had_its_time
+        let has_had_its_time = asking.first_asked_at.is_some_and(|at| cx.clock.expired(Timer::Hearsay, at));
+        next_hop(cx).is_some() && !has_had_its_time
     }
 
     /// The owner has chosen to go on without the ledger's word. The node still asks for it.
-    pub(crate) fn overrule_lost_closing_orders(&mut self) {
+    pub(crate) fn overrule_lost_closing_orders(&mut self, cx: &mut Context<D>) {
         if let Some(asking) = &mut self.closing_orders.catch_up.asking {
             (asking.has_lost_orders, asking.is_loss_saved) = (false, false);
-            self.cx.disk.remove(LOST_FILE);
+            cx.disk.remove(LOST_FILE);
         }
     }
 
-    pub(super) fn ask_for_closing_orders(&mut self) {
-        let (Some(asking), Some(account)) = (&mut self.closing_orders.catch_up.asking, &self.account) else { return };
-        let cx = &mut self.cx;
-        asking.has_lost_orders |= account.owner.has_lost_chain();
+    pub(super) fn ask_for_closing_orders(&mut self, cx: &mut Context<D>, has_lost_chain: bool) {
+        let Some(asking) = &mut self.closing_orders.catch_up.asking else { return };
+        asking.has_lost_orders |= has_lost_chain;
         if asking.has_lost_orders && !asking.is_loss_saved {
             asking.is_loss_saved = save_loss(cx);
         }
@@ -99,7 +98,7 @@ impl<D: Disk> Device<D> {
         }
         let question = *asking.question.get_or_insert_with(|| {
             let mut challenge = [0; 16];
-            self.challenges.fill(&mut challenge);
+            cx.challenges.fill(&mut challenge);
             let subject = question_subject(self.role.network(), challenge, asking.after);
             let signature = cx.identity.key.sign(Domain::ClosingList, &subject);
             OrdersQuestion { challenge, after: asking.after, signature }
@@ -110,9 +109,9 @@ impl<D: Disk> Device<D> {
         cx.send(peer, Message::Closing(ClosingMessage::Ask { question, links_left: MOST_LINKS }));
     }
 
-    fn take_page(&mut self, page: &OrdersPage) {
+    fn take_page(&mut self, cx: &mut Context<D>, page: &OrdersPage) {
         let (AnyRole::Full(full), orders) = (&self.role, &mut self.closing_orders) else { return };
-        let is_saved = orders.learn(&full.lattice, &mut self.cx, &page.orders);
+        let is_saved = orders.learn(&full.lattice, cx, &page.orders);
         let Some(asking) = &mut orders.catch_up.asking else { return };
         if page.orders.len() == MOST_A_PAGE {
             (asking.question, asking.last_asked) = (None, None);
@@ -120,19 +119,25 @@ impl<D: Disk> Device<D> {
             return;
         }
         if asking.is_loss_saved && is_saved {
-            self.cx.disk.remove(LOST_FILE);
+            cx.disk.remove(LOST_FILE);
         }
         orders.catch_up.asking = None;
         // The owner has been polled already, and may have lost grants to sign again.
-        self.cx.clock.wake_after(Timer::FollowUp);
+        cx.clock.wake_after(Timer::FollowUp);
     }
 }
 
 /// Every device's side, and the ledger's.
-impl<D: Disk> Device<D> {
-    pub(super) fn hear_orders_question(&mut self, peer: Peer, question: OrdersQuestion, links_left: u8) {
+impl<D: Disk> Node<D> {
+    pub(super) fn hear_orders_question(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        question: OrdersQuestion,
+        links_left: u8,
+    ) {
         let (catch_up, network) = (&mut self.closing_orders.catch_up, self.role.network());
-        if !catch_up.questions.take(self.cx.clock.now(), peer) {
+        if !catch_up.questions.take(cx.clock.now(), peer) {
             return;
         }
         let subject = question_subject(network, question.challenge, question.after);
@@ -140,12 +145,12 @@ impl<D: Disk> Device<D> {
             return;
         }
         catch_up.unanswered.insert(peer, question);
-        if let (Some(next), Some(links_left)) = (self.cx.router.next_hop_for(peer), links_left.checked_sub(1)) {
-            self.cx.send(next, Message::Closing(ClosingMessage::Ask { question, links_left }));
+        if let (Some(next), Some(links_left)) = (cx.router.next_hop_for(peer), links_left.checked_sub(1)) {
+            cx.send(next, Message::Closing(ClosingMessage::Ask { question, links_left }));
         }
     }
 
-    pub(super) fn hear_orders_page(&mut self, page: OrdersPage) {
+    pub(super) fn hear_orders_page(&mut self, cx: &mut Context<D>, page: OrdersPage) {
         let catch_up = &mut self.closing_orders.catch_up;
         let own = catch_up.asking.as_ref().and_then(|asking| asking.question);
         let is_for = |question: &OrdersQuestion| question.challenge == page.challenge;
@@ -155,16 +160,16 @@ impl<D: Disk> Device<D> {
             return;
         }
         for (peer, _) in catch_up.unanswered.extract_if(.., |_, asked| *asked == question) {
-            self.cx.send(peer, Message::Closing(ClosingMessage::Page(page.clone())));
+            cx.send(peer, Message::Closing(ClosingMessage::Page(page.clone())));
         }
         if own == Some(question) {
-            self.take_page(&page);
+            self.take_page(cx, &page);
         }
     }
 
     /// A recall is left out, since it stops no payment, and there may be hundreds.
-    pub(super) fn answer_orders_questions(&mut self) {
-        self.closing_orders.catch_up.unanswered.retain(|peer, _| self.cx.neighbours.contains_key(peer));
+    pub(super) fn answer_orders_questions(&mut self, cx: &mut Context<D>) {
+        self.closing_orders.catch_up.unanswered.retain(|peer, _| cx.neighbours.contains_key(peer));
         let Some(report) = self.settlement().filter(|report| report.is_caught_up && !report.awaits_notaries()) else {
             return;
         };
@@ -177,9 +182,9 @@ impl<D: Disk> Device<D> {
             let orders = rest.map(|(_, held)| held.instruction).filter(|order| !order.is_recall());
             let orders = Vec::from_iter(orders.take(MOST_A_PAGE));
             let subject = page_subject(self.role.network(), &question, &orders);
-            let signature = self.cx.identity.key.sign(Domain::ClosingList, &subject);
+            let signature = cx.identity.key.sign(Domain::ClosingList, &subject);
             let page = OrdersPage { challenge: question.challenge, orders, signature };
-            self.cx.send(peer, Message::Closing(ClosingMessage::Page(page)));
+            cx.send(peer, Message::Closing(ClosingMessage::Page(page)));
         }
     }
 }

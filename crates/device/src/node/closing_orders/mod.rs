@@ -24,7 +24,7 @@ use self::catch_up::CatchUp;
 use self::files::{mend, read, save};
 use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
 use crate::node::any_role::AnyRole;
-use crate::{Context, Device, Message, Offence};
+use crate::{Context, Message, Node, Offence};
 
 /// An order lapses after so many checkpoints, which is a week for a busy ledger.
 const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
@@ -372,26 +372,34 @@ fn send_orders<D>(
     }
 }
 
-impl<D: Disk> Device<D> {
-    pub(crate) fn hear_closing_message(&mut self, peer: Peer, message: ClosingMessage) -> Result<(), Offence> {
+impl<D: Disk> Node<D> {
+    pub(crate) fn hear_closing_message(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        message: ClosingMessage,
+    ) -> Result<(), Offence> {
         match message {
-            ClosingMessage::Ask { question, links_left } => self.hear_orders_question(peer, question, links_left),
-            ClosingMessage::Page(page) => self.hear_orders_page(page),
-            message => return self.closing_orders.receive(&self.role, &mut self.cx, peer, message),
+            ClosingMessage::Ask { question, links_left } => self.hear_orders_question(cx, peer, question, links_left),
+            ClosingMessage::Page(page) => self.hear_orders_page(cx, page),
+            message => return self.closing_orders.receive(&self.role, cx, peer, message),
         }
         Ok(())
     }
 
-    pub(crate) fn poll_closing_orders(&mut self) {
-        self.closing_orders.poll(&self.role, &mut self.cx);
-        self.ask_for_closing_orders();
-        self.answer_orders_questions();
+    pub(crate) fn poll_closing_orders(&mut self, cx: &mut Context<D>, owner: Option<&kestrel_wallet::Owner>) {
+        self.closing_orders.poll(&self.role, cx);
+        if let Some(owner) = owner {
+            self.ask_for_closing_orders(cx, owner.has_lost_chain());
+        }
+        self.answer_orders_questions(cx);
     }
 
     /// Signs an order to close an account, makes it durable, and sends it to the ledger. This device must be the agency's.
     /// It replaces an earlier order, unless the ledger has carried that out.
     pub fn order_closing(
         &mut self,
+        cx: &mut Context<D>,
         account: Address,
         heir: Address,
         terms: ClosingTerms,
@@ -400,8 +408,8 @@ impl<D: Disk> Device<D> {
         if self.closing_orders.state(&full.lattice, &account, false) == Some((heir, ClosingState::Closed)) {
             return Ok(());
         }
-        self.sleep.has_news = true;
-        self.closing_orders.give(&full.lattice, &mut self.cx, account, heir, terms)
+        cx.has_news = true;
+        self.closing_orders.give(&full.lattice, cx, account, heir, terms)
     }
 
     /// On a full node, the heir of an account that is closed or that this node has ordered closed, and how far that has got.

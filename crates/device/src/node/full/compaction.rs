@@ -8,7 +8,7 @@ use kestrel_store::{Compactor, Disk};
 use kestrel_sync::{Config, Timer};
 
 use super::Full;
-use crate::{Context, Device};
+use crate::{Context, Node};
 
 /// A device's background work on its log.
 pub(super) struct Compaction<F> {
@@ -34,10 +34,10 @@ impl<F> Default for Compaction<F> {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Whether the log has work left to do in the background.
-    pub fn is_compacting(&self) -> bool {
-        self.full().is_some_and(|full| full.is_compacting(&self.cx))
+    pub fn is_compacting(&self, cx: &Context<D>) -> bool {
+        self.full().is_some_and(|full| full.is_compacting(cx))
     }
 
     /// For a reader that takes many turns. Compaction drops a block's signature once a later block or checkpoint proves

@@ -21,7 +21,7 @@ use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
 use super::Full;
 use super::serving::BEHIND;
-use crate::{Context, Device};
+use crate::{Context, Node};
 
 /// A download is given back at most so much time. A month of everybody's payments takes about eight hours of one radio link.
 const MOST_GIVEN_BACK: Duration = Duration::from_hours(12);
@@ -99,7 +99,7 @@ impl Wait {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Whether it is a full node that knows of blocks which it lacks, so that an account which it does not hold may exist.
     pub fn is_behind(&self) -> bool {
         self.full().is_some_and(|full| full.lag().is_behind)

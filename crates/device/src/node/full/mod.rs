@@ -58,8 +58,8 @@ use self::stand_in::StandIn;
 use crate::node::light::Light;
 use crate::node::role::{NewPayments, Role};
 use crate::node::room;
-use crate::wallet::witness;
-use crate::{Context, Device, Message, Offence};
+use crate::node::witness;
+use crate::{Context, Message, Node, Offence};
 
 /// The blocks that one look at the owner's page may read through, so that payments and links get their turns too.
 const HISTORY_SLICE: u32 = 20_000;
@@ -117,7 +117,7 @@ pub(crate) struct Full<D: Disk> {
 }
 
 /// What only a full node can be asked.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// All that it holds, with the verdicts up to date. It must not be a light wallet.
     pub fn lattice(&self) -> &Lattice<Log<D::File>> {
         &self.full().expect("a light wallet has no lattice").lattice
@@ -130,8 +130,8 @@ impl<D: Disk> Device<D> {
 
     /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts. It must not be a
     /// light wallet.
-    pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
-        self.sleep.has_news = true;
+    pub fn admit<T>(&mut self, cx: &mut Context<D>, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
+        cx.has_news = true;
         let lattice = &mut self.full_mut().expect("a light wallet has no lattice").lattice;
         let inserted = insert(lattice);
         lattice.update();
@@ -139,33 +139,22 @@ impl<D: Disk> Device<D> {
     }
 
     /// Takes a run that the caller trusts, and gossips it as if a neighbour had brought it. It must not be a light wallet.
-    pub fn publish(&mut self, run: &Run) {
-        self.sleep.has_news = true;
+    pub fn publish(&mut self, cx: &mut Context<D>, run: &Run) {
+        cx.has_news = true;
         let full = self.full_mut().expect("a light wallet has no lattice");
         full.insert_in_lattice(run, RunSource::Neighbour);
         full.lattice.update();
     }
 
     /// Whether checkpoints are arriving.
-    pub fn is_fed(&self) -> bool {
-        self.full().is_some_and(|full| full.feed.is_flowing(&self.cx.clock))
+    pub fn is_fed(&self, cx: &Context<D>) -> bool {
+        self.full().is_some_and(|full| full.feed.is_flowing(&cx.clock))
     }
 
     /// The number of the next checkpoint, if that or a later one has been held for some seconds and none has counted.
     /// Nothing more becomes final here until it does.
     pub fn uncounted_checkpoint(&self) -> Option<u64> {
         self.full()?.gossip.uncounted_checkpoint()
-    }
-
-    /// Tells it the time of day, in minutes since 1970. The ledger writes that in the state roots that it signs, and any
-    /// device in the queries that it floods.
-    pub fn set_minute(&mut self, minute: u32) {
-        self.cx.floor.set_minute(minute);
-        self.calendar.today = Some(kestrel_lattice::Day::of(minute));
-        self.calendar.minute = Some(minute);
-        if let Some(full) = self.full_mut() {
-            full.roots.set_minute(minute);
-        }
     }
 
     /// The number of a state root that the ledger signed, and that is not the root of its checkpoint's state.
@@ -184,6 +173,17 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn full_mut(&mut self) -> Option<&mut Full<D>> {
         self.role.full_mut()
+    }
+
+    /// Whether it is a full node with a certificate that has not expired, and is fit to answer light wallets.
+    pub fn is_certified(&self) -> bool {
+        self.full().is_some_and(|full| full.is_certified())
+    }
+
+    pub(crate) fn set_minute_of_roots(&mut self, minute: u32) {
+        if let Some(full) = self.full_mut() {
+            full.roots.set_minute(minute);
+        }
     }
 }
 

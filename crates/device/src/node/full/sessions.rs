@@ -12,7 +12,7 @@ use kestrel_sync::{Config, Timer};
 
 use super::Full;
 use crate::node::role::Role;
-use crate::{Context, Device};
+use crate::{Context, Node};
 
 /// The gossip has fallen behind once this much that a peer has announced is still to be fetched.
 const MOST_BACKLOG: usize = 1024;
@@ -74,25 +74,15 @@ fn admit_while_there_is_room(
     Ok(None)
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
     pub fn take_jobs(&mut self) -> Vec<Job> {
         self.full_mut().map_or(Vec::new(), |full| std::mem::take(&mut full.jobs))
     }
 
-    /// Takes the result of a job.
-    pub fn finish(&mut self, finished: Finished) {
-        self.sleep.has_news = true;
-        if let Some(full) = self.role.full_mut() {
-            full.finish(&mut self.cx, finished);
-            full.share_ledger_key(&self.cx.clock);
-        }
-        self.note_lattice_head();
-    }
-
     /// How far a large merge has got, if one is under way.
-    pub fn merge_progress(&self) -> Option<Progress> {
-        self.full()?.sessions.progress(self.cx.clock.now())
+    pub fn merge_progress(&self, cx: &Context<D>) -> Option<Progress> {
+        self.full()?.sessions.progress(cx.clock.now())
     }
 
     /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
@@ -185,7 +175,7 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    fn finish(&mut self, cx: &mut Context<D>, finished: Finished) {
+    pub fn finish(&mut self, cx: &mut Context<D>, finished: Finished) {
         let (health, Self { sessions, lattice, budgets, outputs: out, .. }) = (self.health(cx), self);
         let Context { clock, config, failure, disk, .. } = cx;
         let mut cx = session::Context { clock, config, lattice, budgets, health, out };

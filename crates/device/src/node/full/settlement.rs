@@ -11,7 +11,7 @@ use super::Full;
 use super::age::Unstamped;
 use super::signature_requests::SignatureRequests;
 use crate::node::gateways::DepartedGateways;
-use crate::{Device, GatewayAnswer, GatewayList};
+use crate::{Context, GatewayAnswer, GatewayList, Node};
 
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -85,7 +85,7 @@ pub struct SettlementReport {
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or its notaries have yet to say that it has not.
     pub may_be_restored: bool,
-    /// If another process may sign with the same notaries: how many of [`Device::questions_about_heads`] had come
+    /// If another process may sign with the same notaries: how many of [`Node::questions_about_heads`] had come
     /// before this one last made sure that it lacks nothing. No clock can stand in for that, since a memory image's stands still.
     pub confirmed_questions: Option<u64>,
     /// The orders to close accounts that its entries hold.
@@ -174,7 +174,7 @@ impl Ledger {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// On a ledger, what its settlement is doing.
     pub fn settlement(&self) -> Option<&SettlementReport> {
         self.full()?.settlement()
@@ -206,8 +206,8 @@ impl<D: Disk> Device<D> {
 
     /// Changes its report. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence
     /// would stop every owner who must compare her chain with the ledger's.
-    pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
-        self.sleep.has_news = true;
+    pub fn set_settlement(&mut self, cx: &mut Context<D>, report: impl Into<SettlementReport>) {
+        cx.has_news = true;
         let full = self.full_mut().expect("only the ledger settles");
         let ledger = full.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();

@@ -31,7 +31,7 @@ use crate::node::light::Light;
 use crate::node::role::Role;
 use crate::node::role_files::{log_name, stand_in_log};
 use crate::node::warnings;
-use crate::{Context, Device, Offence};
+use crate::{Context, Node, Offence};
 
 pub(crate) struct StandIn<D: Disk> {
     pub light: Light<D>,
@@ -52,6 +52,13 @@ pub(crate) struct StandIn<D: Disk> {
     /// When it may next be compared with the lattice.
     compare_at: Duration,
     standing_state: Option<StandingState>,
+}
+
+/// What the owner's wallet must take part in.
+pub(crate) enum Step {
+    Start,
+    GoOver,
+    GoBack,
 }
 
 /// The lattice's state at the last checkpoint before the newest ledger key.
@@ -274,7 +281,7 @@ impl<D: Disk> Full<D> {
 
 /// What the lattice tells the stand-in.
 impl<D: Disk> Full<D> {
-    pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
+    pub fn share_ledger_key(&mut self, clock: &Clock) {
         self.standings.follow(self.next_network.as_ref().unwrap_or(self.lattice.network()));
         let Some(stand_in) = &mut self.stand_in else { return };
         let wallet = &mut stand_in.light.wallet;
@@ -347,7 +354,7 @@ impl<D: Disk> Full<D> {
     }
 
     /// The owner's last block in the lattice, if the stand-in lacks it even after being shown it.
-    fn share_own_chain(&mut self, clock: &Clock) -> Option<BlockId> {
+    pub fn share_own_chain(&mut self, clock: &Clock) -> Option<BlockId> {
         let (stand_in, lattice) = (self.stand_in.as_mut()?, &self.lattice);
         let at = lattice.winners(self.account.as_ref()?.account()).last()?;
         let head = lattice.id(at);
@@ -519,7 +526,7 @@ impl<D: Disk> Full<D> {
 }
 
 /// Starting and ending.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// The light wallet that its owner reads her account from: the device's own, or a full node's stand-in.
     pub fn owners_wallet(&self) -> Option<&LightWallet> {
         self.role.wallet()
@@ -531,14 +538,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// While one does: how the lattice has a payment from or to her. The stand-in may not list that yet.
-    pub fn payment_behind_stand_in(&self, send: &BlockId) -> Option<Judgement> {
+    pub fn payment_behind_stand_in(&self, cx: &Context<D>, send: &BlockId) -> Option<Judgement> {
         let full = self.full().filter(|full| full.serving_stand_in().is_some())?;
         let payment = full.account.as_ref()?.view(&full.lattice, true).payment(send)?;
-        if [payment.payer, payment.payee].contains(&self.cx.identity.address()) {
-            Some(payment.judgement)
-        } else {
-            None
-        }
+        if [payment.payer, payment.payee].contains(&cx.identity.address()) { Some(payment.judgement) } else { None }
     }
 
     /// Whether it runs one, even if that does not serve her yet.
@@ -556,54 +559,48 @@ impl<D: Disk> Device<D> {
         self.full().map_or(0, |full| full.stand_ins.changes)
     }
 
-    /// Call it before the owner may sign in a flush.
-    pub(crate) fn poll_stand_in(&mut self) -> io::Result<()> {
-        // The two stores cannot be compared while the lattice has yet to follow a new ledger key.
-        if !self.full().is_some_and(|full| full.may_have_stand_in(&self.cx) && full.next_network.is_none()) {
-            return Ok(());
+    /// Whether its two stores can be compared in this flush.
+    pub(crate) fn may_review_stand_in(&self, cx: &Context<D>) -> bool {
+        // They cannot while the lattice has yet to follow a new ledger key.
+        if !self.full().is_some_and(|full| full.may_have_stand_in(cx) && full.next_network.is_none()) {
+            return false;
         }
         // A new ledger key has come in this flush. The next one notes what that has dropped from the store that she reads.
         if self.has_unheeded_ledger_key() {
-            self.cx.clock.wake_after(Timer::NextSlice);
-            return Ok(());
+            cx.clock.wake_after(Timer::NextSlice);
+            return false;
         }
-        let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
+        true
+    }
+
+    /// Drops a stand-in that is not needed after all, and says what else is due.
+    pub(crate) fn review_stand_in(&mut self, cx: &mut Context<D>, is_level: bool) -> Option<Step> {
+        let (is_long_behind, can_ask) = (self.is_long_behind(cx, is_level), can_ask_for_more(cx, is_level));
         let last_repeat = self.last_repeat();
-        let Some(full) = self.role.full_mut() else { return Ok(()) };
+        let full = self.role.full_mut()?;
         let Some(stand_in) = &full.stand_in else {
-            return if is_long_behind && can_ask && self.cx.is_sound() { self.start_stand_in() } else { Ok(()) };
+            return if is_long_behind && can_ask && cx.is_sound() { Some(Step::Start) } else { None };
         };
         if stand_in.is_serving {
             // A new ledger key or a damaged log has set the stand-in back, and it may find nobody to restore it.
             let is_set_back = !stand_in.light.is_caught_up() && full.is_caught_up();
-            if (is_level || is_set_back) && full.lattice_can_serve(&self.cx, last_repeat) {
-                self.go_back_to_lattice()?;
+            if (is_level || is_set_back) && full.lattice_can_serve(cx, last_repeat) {
+                return Some(Step::GoBack);
             }
         } else if !is_long_behind {
             full.stand_in = None;
-            remove_files(&mut self.cx.disk, &self.cx.identity.address());
-        } else if full.stand_in_can_serve(&self.cx) {
-            full.share_own_leaf(&self.cx);
-            self.go_over_to_stand_in()?;
+            remove_files(&mut cx.disk, &cx.identity.address());
+        } else if full.stand_in_can_serve(cx) {
+            full.share_own_leaf(cx);
+            return Some(Step::GoOver);
         }
-        self.note_lattice_head();
-        Ok(())
-    }
-
-    /// A block of hers in the lattice stops her as one from a neighbour does, until the stand-in holds it too.
-    pub(crate) fn note_lattice_head(&mut self) {
-        if let (Some(full), Some(account)) = (self.role.full_mut(), &mut self.account)
-            && full.serving_stand_in().is_some()
-            && let Some(head) = full.share_own_chain(&self.cx.clock)
-        {
-            account.owner.note_certified_block(&*full.view(), head);
-        }
+        None
     }
 
     /// Whether the lattice has long not been level, or has long lacked the checkpoint of a state root.
-    fn is_long_behind(&mut self) -> bool {
-        let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
-        let (Some(full), clock) = (self.role.full_mut(), &self.cx.clock) else { return false };
+    fn is_long_behind(&mut self, cx: &Context<D>, is_level: bool) -> bool {
+        let root = self.state_root().map_or(0, |root| root.number);
+        let (Some(full), clock) = (self.role.full_mut(), &cx.clock) else { return false };
         // After an equivocation it counts no checkpoint on purpose, and must not show their verdicts in another way.
         if full.lattice.equivocation().is_some() {
             return false;
@@ -613,19 +610,14 @@ impl<D: Disk> Device<D> {
         if behind.is_none_or(|(_, awaited)| is_level && counted >= awaited.min(root)) {
             *behind = if is_level && counted >= root { None } else { Some((clock.now(), root)) };
         }
-        behind.is_some_and(|(since, _)| clock.reached(since + self.cx.config.stand_in_after))
+        behind.is_some_and(|(since, _)| clock.reached(since + cx.config.stand_in_after))
     }
 
-    /// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
-    fn can_ask_for_more(&self) -> bool {
-        let best = self.cx.best_node_in_reach();
-        best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !self.is_level())
-    }
-
-    fn start_stand_in(&mut self) -> io::Result<()> {
-        let (entries, mut seed) = (self.read_wallet_log()?, [0; 32]);
-        self.challenges.fill(&mut seed);
-        let (Some(full), cx) = (self.role.full_mut(), &mut self.cx) else { return Ok(()) };
+    /// `entries` are those of the wallet log.
+    pub(crate) fn start_stand_in(&mut self, cx: &mut Context<D>, entries: Vec<LogEntry>) {
+        let mut seed = [0; 32];
+        cx.challenges.fill(&mut seed);
+        let Some(full) = self.role.full_mut() else { return };
         remove_files(&mut cx.disk, &cx.identity.address());
         let name = stand_in_log(&cx.identity.address());
         let mut stand_in = match StandIn::open(&mut cx.disk, &full.lattice, &cx.identity, name, &seed) {
@@ -633,7 +625,7 @@ impl<D: Disk> Device<D> {
             Err(error) => {
                 tracing::error!("cannot begin the log of a light wallet for the owner: {error}");
                 full.stand_ins.behind = None;
-                return Ok(());
+                return;
             }
         };
         stand_in.light.wallet.set_config(cx.config);
@@ -647,50 +639,51 @@ impl<D: Disk> Device<D> {
         }
         full.stand_in = Some(stand_in);
         full.inform_stand_in(cx);
-        self.sleep.has_news = true;
-        Ok(())
+        cx.has_news = true;
     }
 
-    fn go_over_to_stand_in(&mut self) -> io::Result<()> {
-        if !self.keep_all() {
-            return Ok(());
-        }
-        let name = marker(&self.cx.identity.address());
-        let written = self.cx.disk.open(&name).and_then(|mut file| file.append(b"1").map(|()| file));
+    /// Says whether it has. Both stores must be durable.
+    pub(crate) fn go_over_to_stand_in(&mut self, cx: &mut Context<D>) -> io::Result<bool> {
+        let name = marker(&cx.identity.address());
+        let written = cx.disk.open(&name).and_then(|mut file| file.append(b"1").map(|()| file));
         let Ok(mut file) = written else {
-            self.cx.disk.remove(&name);
-            return Ok(());
+            cx.disk.remove(&name);
+            return Ok(false);
         };
         file.sync()?;
-        let Some(full) = self.role.full_mut() else { return Ok(()) };
+        let Some(full) = self.role.full_mut() else { return Ok(false) };
         tracing::info!("this node is far behind, so a light wallet serves its owner until it has caught up");
         full.stand_in.as_mut().expect("it was just compared").is_serving = true;
         full.stand_ins.changes += 1;
-        self.change_store()
+        Ok(true)
     }
 
-    fn go_back_to_lattice(&mut self) -> io::Result<()> {
-        if !self.keep_all() {
-            return Ok(());
-        }
-        let Some(full) = self.role.full_mut() else { return Ok(()) };
+    /// Says whether it has. Both stores must be durable.
+    pub(crate) fn go_back_to_lattice(&mut self, cx: &mut Context<D>) -> io::Result<bool> {
+        let Some(full) = self.role.full_mut() else { return Ok(false) };
         let (Some(stand_in), Some(account), lattice) = (&mut full.stand_in, &mut full.account, &full.lattice) else {
-            return Ok(());
+            return Ok(false);
         };
         // The lattice has its own doubts, and can tell when they end.
         stand_in.light.wallet.set_backlog_checks(BTreeMap::new());
         let mut known = warnings::of_wallet(&stand_in.light.wallet);
         known.conflicts.retain(|conflict| !conflicts::is_shown(lattice, conflict));
         known.rejected.retain(|send, _| lattice.find(send).is_none());
-        if !warnings::save(&mut self.cx.disk, &self.cx.identity.address(), &known)? {
-            return Ok(());
+        if !warnings::save(&mut cx.disk, &cx.identity.address(), &known)? {
+            return Ok(false);
         }
         account.warnings.extend(known);
         account.reset();
         tracing::info!("this node serves its owner from its own blocks again");
         (full.stand_in, full.stand_ins.behind) = (None, None);
         full.stand_ins.changes += 1;
-        remove_files(&mut self.cx.disk, &self.cx.identity.address());
-        self.change_store()
+        remove_files(&mut cx.disk, &cx.identity.address());
+        Ok(true)
     }
+}
+
+/// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
+fn can_ask_for_more<D>(cx: &Context<D>, is_level: bool) -> bool {
+    let best = cx.best_node_in_reach();
+    best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !is_level)
 }

@@ -12,7 +12,7 @@ use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
-use crate::{Device, GatewayMessage};
+use crate::{Context, GatewayMessage, Node};
 
 /// More unanchored blocks are a backlog, which a bundle has brought and can bring again.
 const MOST_BLOCKS: u32 = 4096;
@@ -27,65 +27,65 @@ pub(crate) struct Told {
 }
 
 /// The gateway's side.
-impl<D: Disk> Device<D> {
-    fn ledger_links(&self) -> Vec<Peer> {
+impl<D: Disk> Node<D> {
+    fn ledger_links(&self, cx: &Context<D>) -> Vec<Peer> {
         let ledger = self.role.network().ledger();
-        let links = self.cx.neighbours.iter().filter(|(peer, it)| it.key == *ledger && !peer.is_circuit());
+        let links = cx.neighbours.iter().filter(|(peer, it)| it.key == *ledger && !peer.is_circuit());
         links.map(|(peer, _)| *peer).collect()
     }
 
     /// Asks each process afresh whenever a further one has linked.
-    pub(super) fn ask_for_unanchored(&mut self) {
-        let links = self.ledger_links();
-        let is_new = |peer: &Peer| !self.cx.neighbours[peer].gateway.has_asked_for_unanchored;
+    pub(super) fn ask_for_unanchored(&self, cx: &mut Context<D>) {
+        let links = self.ledger_links(cx);
+        let is_new = |peer: &Peer| !cx.neighbours[peer].gateway.has_asked_for_unanchored;
         if links.len() < 2 || self.full().is_some() || !links.iter().any(is_new) {
             return;
         }
         for peer in links {
-            self.cx.neighbour(peer).gateway.has_asked_for_unanchored = true;
-            self.cx.send(peer, GatewayMessage::WantUnanchored);
+            cx.neighbour(peer).gateway.has_asked_for_unanchored = true;
+            cx.send(peer, GatewayMessage::WantUnanchored);
         }
     }
 
-    pub(super) fn pass_on_unanchored(&mut self, from: Peer, chains: &Evidence) {
-        for peer in self.ledger_links().into_iter().filter(|peer| *peer != from) {
-            self.cx.send(peer, GatewayMessage::Unanchored(chains.clone()));
+    pub(super) fn pass_on_unanchored(&self, cx: &mut Context<D>, from: Peer, chains: &Evidence) {
+        for peer in self.ledger_links(cx).into_iter().filter(|peer| *peer != from) {
+            cx.send(peer, GatewayMessage::Unanchored(chains.clone()));
         }
     }
 }
 
 /// The ledger's side.
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Answers at once, unless it has just done so. These blocks show nothing of its checkpoints, so the link may be unchecked.
-    pub(crate) fn hear_want_unanchored(&mut self, peer: Peer) {
-        let (blocks, at) = (self.lattice().len(), self.cx.clock.now());
-        match self.cx.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.gateway.told_unanchored) {
+    pub(crate) fn hear_want_unanchored(&self, cx: &mut Context<D>, peer: Peer) {
+        let (blocks, at) = (self.lattice().len(), cx.clock.now());
+        match cx.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.gateway.told_unanchored) {
             Some(Some(told)) => return told.through = 0,
             Some(told) => *told = Some(Told { through: blocks, mark: blocks, at }),
             None => {}
         }
-        self.send_unanchored(peer, 0..blocks);
+        self.send_unanchored(cx, peer, 0..blocks);
     }
 
-    pub(super) fn poll_unanchored(&mut self) {
+    pub(super) fn poll_unanchored(&self, cx: &mut Context<D>) {
         let (blocks, mut due) = (self.lattice().len(), Vec::new());
-        for (&peer, neighbour) in &mut self.cx.neighbours {
+        for (&peer, neighbour) in &mut cx.neighbours {
             if let Some(told) = &mut neighbour.gateway.told_unanchored
                 && told.through < blocks
-                && self.cx.clock.expired(Timer::Unanchored, told.at)
+                && cx.clock.expired(Timer::Unanchored, told.at)
             {
                 due.push((peer, told.through..told.mark));
-                *told = Told { through: told.mark, mark: blocks, at: self.cx.clock.now() };
-                self.cx.clock.wake_after(Timer::Unanchored);
+                *told = Told { through: told.mark, mark: blocks, at: cx.clock.now() };
+                cx.clock.wake_after(Timer::Unanchored);
             }
         }
-        due.into_iter().for_each(|(peer, blocks)| self.send_unanchored(peer, blocks));
+        due.into_iter().for_each(|(peer, blocks)| self.send_unanchored(cx, peer, blocks));
     }
 
-    fn send_unanchored(&mut self, peer: Peer, blocks: Range<u32>) {
+    fn send_unanchored(&self, cx: &mut Context<D>, peer: Peer, blocks: Range<u32>) {
         let chains = unanchored_chains(self.lattice(), blocks);
         if !chains.runs.is_empty() {
-            self.cx.send(peer, GatewayMessage::Unanchored(chains));
+            cx.send(peer, GatewayMessage::Unanchored(chains));
         }
     }
 }

@@ -9,11 +9,11 @@ use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
-use crate::{Device, GatewayMessage};
+use crate::{Context, GatewayMessage, Node};
 
-impl<D: Disk> Device<D> {
-    pub(crate) fn ask_gateways_for_signatures(&mut self) {
-        let now = self.cx.clock.now();
+impl<D: Disk> Node<D> {
+    pub(crate) fn ask_gateways_for_signatures(&mut self, cx: &mut Context<D>) {
+        let now = cx.clock.now();
         let Some((requests, lattice)) = self.full_mut().and_then(|full| full.signature_requests()) else { return };
         let mut wanted = Vec::new();
         for asker in std::mem::take(&mut requests.askers) {
@@ -26,12 +26,11 @@ impl<D: Disk> Device<D> {
             }
         }
         let mut due = Vec::new();
-        for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, it)| !peer.is_circuit() && !it.is_light)
-        {
+        for (&peer, neighbour) in cx.neighbours.iter_mut().filter(|(peer, it)| !peer.is_circuit() && !it.is_light) {
             neighbour.gateway.signatures_asked += wanted.len();
             due.extend(wanted.iter().map(|id| (peer, GatewayMessage::WantSignature(*id))));
         }
-        self.cx.send_all(due);
+        cx.send_all(due);
     }
 
     /// On a ledger, a block whose signature its owner wants and the log lacks, and the checkpoint that anchored it.
@@ -41,40 +40,35 @@ impl<D: Disk> Device<D> {
         Some((id, lattice.last_anchor(lattice.account(&id.account)?)?.first()?.number))
     }
 
-    /// Takes a proof that the caller has checked, and shows it to the block's owner if she is a neighbour.
-    pub fn add_late_signature(&mut self, id: BlockId, proof: Proof) {
-        let Some(at) = self.lattice().find(&id) else { return };
-        self.admit(|lattice| lattice.add_late_proof(at, proof));
-        let owners = self.cx.neighbours.iter().filter(|(_, neighbour)| neighbour.address == id.account);
-        for peer in Vec::from_iter(owners.map(|(peer, _)| *peer)) {
-            self.answer_head_request(peer, id.seq);
-        }
-    }
-
-    pub(crate) fn send_signature(&mut self, peer: Peer, id: BlockId) {
+    pub(crate) fn send_signature(&self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
         let Some(lattice) = self.lattice_if_full() else { return };
         let prover = FullProver::new(lattice, None);
         let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
         builder.add_signature(&id, usize::MAX);
         let evidence = builder.finish_message().for_full_node();
         if !evidence.runs.is_empty() {
-            self.cx.send(peer, GatewayMessage::Signature(evidence));
+            cx.send(peer, GatewayMessage::Signature(evidence));
         }
     }
 
-    pub(crate) fn take_signature(&mut self, peer: Peer, evidence: Evidence) {
-        let asked = &mut self.cx.neighbour(peer).gateway.signatures_asked;
-        let Some(left) = asked.checked_sub(1) else { return };
+    /// The signature in a gateway's answer, if it was asked for, is lacking and holds.
+    pub(crate) fn check_signature(
+        &self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        evidence: &Evidence,
+    ) -> Option<(BlockId, Proof)> {
+        let asked = &mut cx.neighbour(peer).gateway.signatures_asked;
+        let left = asked.checked_sub(1)?;
         *asked = left;
         let lattice = self.lattice();
-        let Some(run) = evidence.runs.iter().find(|run| run.proof.is_some()) else { return };
-        let Some(id) = run.last_id(lattice.network()).ok() else { return };
-        let Some(at) = lattice.find(&id).filter(|at| !lattice.has_proof(*at)) else { return };
-        if let Some(key) = lattice.key(lattice.fields(at).account)
-            && evidence.has_signature(lattice.network(), &key, &id) == Ok(true)
-            && let Some(proof) = run.proof.clone()
-        {
-            self.add_late_signature(id, proof);
+        let run = evidence.runs.iter().find(|run| run.proof.is_some())?;
+        let id = run.last_id(lattice.network()).ok()?;
+        let at = lattice.find(&id).filter(|at| !lattice.has_proof(*at))?;
+        let key = lattice.key(lattice.fields(at).account)?;
+        if evidence.has_signature(lattice.network(), &key, &id) != Ok(true) {
+            return None;
         }
+        Some((id, run.proof.clone()?))
     }
 }

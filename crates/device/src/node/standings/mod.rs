@@ -24,6 +24,7 @@ pub use file::STANDINGS_FILE;
 use file::StandingsFile;
 use gossip::{Gossip, Key, Table};
 use issuer::Issuer;
+use kestrel_lattice::Lattice;
 use kestrel_lattice::{Address, NamedWinners};
 use kestrel_proof::{AccountStanding, Flag, Standings, Verified};
 use kestrel_store::Disk;
@@ -32,7 +33,7 @@ use winners::WinnerService;
 
 use crate::message::standing::{BURST, StandingMessage, key_tag};
 use crate::node::any_role::AnyRole;
-use crate::{Context, Device, Offence, WinnerMessage};
+use crate::{Context, Node, Offence, WinnerMessage};
 
 impl Table for Standings {
     type Item = AccountStanding;
@@ -129,7 +130,7 @@ impl<D: Disk> StandingService<D> {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// The latest standing that it has heard of each account.
     pub fn standings(&self) -> &Standings {
         self.role.standings()
@@ -141,9 +142,9 @@ impl<D: Disk> Device<D> {
     }
 
     /// On the ledger, takes note of any conflict that this evidence proves.
-    pub(crate) fn note_proved_conflict(&mut self, evidence: &Verified) {
-        if *self.network().ledger() == self.cx.identity.key.public() {
-            self.standings.issuer.unheld.hear(self.cx.clock.now(), self.role.network(), evidence);
+    pub(crate) fn note_proved_conflict(&mut self, cx: &Context<D>, evidence: &Verified) {
+        if *self.network().ledger() == cx.identity.key.public() {
+            self.standings.issuer.unheld.hear(cx.clock.now(), self.role.network(), evidence);
         }
     }
 
@@ -178,5 +179,12 @@ impl<D: Disk> Device<D> {
                 None => full.flags().standing_of(account),
             },
         }
+    }
+
+    /// Whether this device knows an account to be closed, from its blocks or from a standing. Either carries the agency's order.
+    /// A full node treats a key that was enrolled beyond its kiosk's quota in the same way.
+    pub fn is_closed(&self, account: &Address) -> bool {
+        let is_stopped = |lattice: &Lattice<_>| lattice.is_closed(account) || lattice.is_beyond_quota(account);
+        self.standings().is_closed(account) || self.lattice_if_full().is_some_and(is_stopped)
     }
 }

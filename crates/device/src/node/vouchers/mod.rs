@@ -16,7 +16,7 @@ use kestrel_sync::{Peer, Timer};
 
 pub use self::book::VOUCHERS_FILE;
 use self::book::VoucherBook;
-use crate::Device;
+use crate::{Context, Node};
 
 pub(crate) struct Vouchers<F> {
     book: VoucherBook<F>,
@@ -30,20 +30,20 @@ impl<F: File> Vouchers<F> {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// Keeps a voucher that the caller has checked, in case its owner loses her phone. A full node has her `open` instead.
-    pub fn keep_voucher(&mut self, voucher: Enrolment) {
+    pub fn keep_voucher(&mut self, cx: &mut Context<D>, voucher: Enrolment) {
         if self.full().is_none() {
-            let kept = self.vouchers.book.keep(&mut self.cx.disk, voucher);
-            self.cx.note_sync(kept);
+            let kept = self.vouchers.book.keep(&mut cx.disk, voucher);
+            cx.note_sync(kept);
         }
     }
 
     /// An account's enrolment. If a light wallet lacks it, it asks for it, so that a later call may find it.
-    pub fn look_up_voucher(&mut self, account: &Address) -> Option<Enrolment> {
+    pub fn look_up_voucher(&mut self, cx: &mut Context<D>, account: &Address) -> Option<Enrolment> {
         let voucher = self.voucher_of(account);
         if voucher.is_none() {
-            self.forward_look_up(None, *account);
+            self.forward_look_up(cx, None, *account);
         }
         voucher
     }
@@ -58,29 +58,29 @@ impl<D: Disk> Device<D> {
     }
 
     /// Whether this is such a request or answer, on a link that carries no gossip.
-    pub(crate) fn is_voucher_look_up(&self, peer: Peer, message: &Message) -> bool {
+    pub(crate) fn is_voucher_look_up(&self, cx: &Context<D>, peer: Peer, message: &Message) -> bool {
         let is_light = self.full().is_none();
         match message {
-            Message::Want(wants) => (is_light || self.cx.is_light(peer)) && self.wanted_account(wants).is_some(),
+            Message::Want(wants) => (is_light || cx.is_light(peer)) && self.wanted_account(wants).is_some(),
             Message::Runs(_) => is_light,
             _ => false,
         }
     }
 
-    pub(crate) fn hear_voucher_look_up(&mut self, peer: Peer, message: Message) {
+    pub(crate) fn hear_voucher_look_up(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) {
         match message {
             Message::Want(wants) => {
                 let Some(account) = self.wanted_account(&wants) else { return };
                 match self.voucher_of(&account) {
-                    Some(voucher) => self.send_voucher(peer, voucher),
-                    None => self.forward_look_up(Some(peer), account),
+                    Some(voucher) => self.send_voucher(cx, peer, voucher),
+                    None => self.forward_look_up(cx, Some(peer), account),
                 }
             }
             Message::Runs(mut answers) => {
                 if let Some((_, Answer::Full(mut run))) = answers.pop()
                     && let Some(Body::Open(voucher)) = run.bodies.pop()
                 {
-                    self.hear_voucher(*voucher);
+                    self.hear_voucher(cx, *voucher);
                 }
             }
             _ => {}
@@ -102,48 +102,48 @@ impl<D: Disk> Device<D> {
     }
 
     /// Each asker is served once in a [`Timer::Retry`], which also stops a request that goes round a loop.
-    fn forward_look_up(&mut self, asker: Option<Peer>, account: Address) {
+    fn forward_look_up(&mut self, cx: &mut Context<D>, asker: Option<Peer>, account: Address) {
         // Only the first wallet asks all its neighbours, so that a stranger's key cannot start a flood.
         let peers = match asker {
-            Some(_) => Vec::from_iter(self.cx.router.next_hop()),
-            None => Vec::from_iter(self.cx.neighbours.keys().copied()),
+            Some(_) => Vec::from_iter(cx.router.next_hop()),
+            None => Vec::from_iter(cx.neighbours.keys().copied()),
         };
         if peers.is_empty() || self.full().is_some() {
             return;
         }
-        let (clock, asked) = (&self.cx.clock, &mut self.vouchers.asked);
+        let (clock, asked) = (&cx.clock, &mut self.vouchers.asked);
         if asked.get(&asker).is_some_and(|(_, at)| clock.now() < *at + Timer::Retry.period()) {
             return;
         }
-        asked.retain(|asker, _| asker.is_none_or(|peer| self.cx.neighbours.contains_key(&peer)));
+        asked.retain(|asker, _| asker.is_none_or(|peer| cx.neighbours.contains_key(&peer)));
         asked.insert(asker, (account, clock.now()));
         let name = Name::Whole(self.network().open_id(account));
         for peer in peers {
-            self.cx.send(peer, Message::Want(vec![Want { name, from: 0, form: Form::Full }]));
+            cx.send(peer, Message::Want(vec![Want { name, from: 0, form: Form::Full }]));
         }
-        self.sleep.has_news = true;
+        cx.has_news = true;
     }
 
-    fn hear_voucher(&mut self, voucher: Enrolment) {
+    fn hear_voucher(&mut self, cx: &mut Context<D>, voucher: Enrolment) {
         let account = voucher.key.address();
         let askers = self.vouchers.asked.iter().filter(|(_, (wanted, _))| *wanted == account);
         let askers = Vec::from_iter(askers.map(|(asker, _)| *asker));
         if askers.is_empty() || self.voucher_of(&account).is_some() || !self.network().enrols(&voucher) {
             return;
         }
-        self.keep_voucher(voucher.clone());
+        self.keep_voucher(cx, voucher.clone());
         for peer in askers.into_iter().flatten() {
-            if self.cx.neighbours.contains_key(&peer) {
-                self.send_voucher(peer, voucher.clone());
+            if cx.neighbours.contains_key(&peer) {
+                self.send_voucher(cx, peer, voucher.clone());
             }
         }
     }
 
-    fn send_voucher(&mut self, peer: Peer, voucher: Enrolment) {
+    fn send_voucher(&self, cx: &mut Context<D>, peer: Peer, voucher: Enrolment) {
         let account = voucher.key.address();
         let name = Name::Whole(self.network().open_id(account));
         let run =
             Run { account, seq: 0, prev: Default::default(), bodies: vec![Body::Open(voucher.into())], proof: None };
-        self.cx.send(peer, Message::Runs(vec![(name, Answer::Full(run))]));
+        cx.send(peer, Message::Runs(vec![(name, Answer::Full(run))]));
     }
 }

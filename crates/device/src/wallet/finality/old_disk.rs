@@ -6,7 +6,7 @@ use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::Timer;
 use serde::{Deserialize, Serialize};
 
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 /// What the device still waits for.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,9 +30,9 @@ fn file_name(owner: &Address) -> String {
     format!("old-disk-{owner}.log")
 }
 
-impl<D: Disk> Device<D> {
-    pub(super) fn read_old_disk_record(&mut self) {
-        let records = RecordLog::read::<Record>(&mut self.cx.disk, &file_name(&self.cx.identity.address()));
+impl<D: Disk> Wallet<D> {
+    pub(super) fn read_old_disk_record(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let records = RecordLog::read::<Record>(&mut cx.disk, &file_name(&cx.identity.address()));
         let record = records.ok().and_then(|mut records| records.sound.pop());
         let (Some(record), Some(account)) = (record, &mut self.account) else { return };
         let earlier = &mut account.earlier_finality;
@@ -42,7 +42,7 @@ impl<D: Disk> Device<D> {
         }
         if let Some(roots) = record.roots {
             earlier.is_old_disk = true;
-            if record.ledger == self.role.network().ledger().address() {
+            if record.ledger == node.role.network().ledger().address() {
                 earlier.root_at_start = roots.at_start;
                 (earlier.certified_root, earlier.inherited_root) = (roots.certified, roots.awaited);
             }
@@ -50,22 +50,22 @@ impl<D: Disk> Device<D> {
     }
 
     /// The guard shows that a later disk knew of more that is final, if only under the same state root.
-    pub(crate) fn distrust_root_at_start(&mut self) {
+    pub(crate) fn distrust_root_at_start(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         if let Some(account) = &mut self.account {
             account.earlier_finality.root_at_start = 0;
         }
-        self.update_old_disk_record();
+        self.update_old_disk_record(node, cx);
     }
 
     /// Says whether the file is up to date. If not, the next flush tries again.
-    pub(super) fn update_old_disk_record(&mut self) -> bool {
-        let record = self.old_disk_record();
+    pub(super) fn update_old_disk_record(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
+        let record = self.old_disk_record(node, cx);
         if self.account.as_ref().is_none_or(|account| account.earlier_finality.recorded == record) {
             return true;
         }
         // The numbers are the old key's until the device has followed the new one.
-        if self.has_unheeded_ledger_key() || !self.write_old_disk_record(record) {
-            self.cx.clock.wake_after(Timer::Retry);
+        if node.has_unheeded_ledger_key() || !self.write_old_disk_record(node, cx, record) {
+            cx.clock.wake_after(Timer::Retry);
             return false;
         }
         self.account.as_mut().expect("it was just read").earlier_finality.recorded = record;
@@ -73,47 +73,48 @@ impl<D: Disk> Device<D> {
     }
 
     /// What the file should say now.
-    fn old_disk_record(&self) -> Option<Record> {
-        let (roots, awaits_income) = (self.awaited_roots(), self.awaits_income());
+    fn old_disk_record(&self, node: &Node<D>, cx: &Context<D>) -> Option<Record> {
+        let (roots, awaits_income) = (self.awaited_roots(node, cx), self.awaits_income());
         if roots.is_none() && !awaits_income {
             return None;
         }
-        Some(Record { ledger: self.role.network().ledger().address(), roots, awaits_income })
+        Some(Record { ledger: node.role.network().ledger().address(), roots, awaits_income })
     }
 
-    fn awaited_roots(&self) -> Option<Roots> {
+    fn awaited_roots(&self, node: &Node<D>, cx: &Context<D>) -> Option<Roots> {
         let earlier = &self.account.as_ref()?.earlier_finality;
         if !earlier.awaits_any_root() {
             return None;
         }
-        let is_unproved = |send| self.payment(send).is_some_and(|judgement| !judgement.is_final);
-        let is_level = self.has_compared_chain() && !self.lacks_earlier_finality();
-        if is_level && !earlier.unproved.iter().any(is_unproved) && !self.is_recovering_proofs() {
+        let is_unproved = |send| self.payment(node, cx, send).is_some_and(|judgement| !judgement.is_final);
+        let is_level = self.has_compared_chain(node) && !self.lacks_earlier_finality(node, cx);
+        if is_level && !earlier.unproved.iter().any(is_unproved) && !self.is_recovering_proofs(node) {
             return None;
         }
         // Until she is ready the newest root keeps changing, and the next run will find it in any case.
-        let awaited = if earlier.at_ready.is_some() { self.highest_signed(earlier) } else { earlier.inherited_root };
+        let awaited =
+            if earlier.at_ready.is_some() { self.highest_signed(node, earlier) } else { earlier.inherited_root };
         Some(Roots { at_start: earlier.root_at_start, certified: earlier.certified_root, awaited })
     }
 
     /// False if the disk has no room.
-    fn write_old_disk_record(&mut self, record: Option<Record>) -> bool {
+    fn write_old_disk_record(&mut self, node: &mut Node<D>, cx: &mut Context<D>, record: Option<Record>) -> bool {
         // What ends a wait must be durable before the file says so.
         let may_end_wait = self.account.as_ref().is_some_and(|account| account.earlier_finality.recorded.is_some());
-        if may_end_wait && !self.keep_all() {
+        if may_end_wait && !self.keep_all(node, cx) {
             return false;
         }
-        let name = file_name(&self.cx.identity.address());
+        let name = file_name(&cx.identity.address());
         let Some(record) = record else {
-            self.cx.disk.remove(&name);
+            cx.disk.remove(&name);
             return true;
         };
-        let Ok((mut log, _)) = RecordLog::open::<Record>(&mut self.cx.disk, name) else { return false };
-        match log.replace(&mut self.cx.disk, &[record]) {
+        let Ok((mut log, _)) = RecordLog::open::<Record>(&mut cx.disk, name) else { return false };
+        match log.replace(&mut cx.disk, &[record]) {
             Ok(()) => true,
             Err(ReplaceError::Harmless(_)) => false,
             Err(ReplaceError::Fatal(error)) => {
-                self.cx.note_sync(Err(error));
+                cx.note_sync(Err(error));
                 false
             }
         }

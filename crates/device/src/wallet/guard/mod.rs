@@ -19,8 +19,8 @@ use kestrel_wallet::{LogEntry, Readiness, RunSource};
 
 pub use self::file::guard_file;
 use self::file::{Finality, GuardFile, Receives, Record};
-use crate::Device;
 use crate::wallet::advising::LostSales;
+use crate::{Context, Node, Wallet};
 
 pub(crate) struct Guard<D> {
     file: GuardFile<D>,
@@ -58,12 +58,18 @@ impl Finality {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Keeps the guard on this disk from now on, and waits for whatever it shows the data folder to lack. `others` are the
     /// contents of [`guard_file`] wherever else earlier runs may have kept it. Call this before any link comes up.
-    pub fn open_guard(&mut self, disk: D, others: &[Vec<u8>]) -> io::Result<()> {
+    pub fn open_guard(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        disk: D,
+        others: &[Vec<u8>],
+    ) -> io::Result<()> {
         let Some(owner) = self.owner() else { return Ok(()) };
-        let (network, logged) = (self.role.network().clone(), owner.last_logged());
+        let (network, logged) = (node.role.network().clone(), owner.last_logged());
         let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
         let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
         let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
@@ -71,37 +77,43 @@ impl<D: Disk> Device<D> {
             Vec::from_iter(lost_batch.iter().copied().filter(|send| owner.own_claims().rank(send).is_none()));
         // The last run may have stopped between writing the wallet log and the guard.
         if let Some(logged) = logged
-            && self.is_logged_after(logged, record.block)?
+            && self.is_logged_after(node, cx, logged, record.block)?
         {
             record.block = Some(logged);
-            receives.end_in(&*self.role.view(), logged);
+            receives.end_in(&*node.role.view(), logged);
         }
         file.write(&network, &record, Some(&receives))?;
 
         if let (Some(block), Some(account)) = (record.block, &mut self.account)
             && record.block != logged
         {
-            account.owner.note_certified_block(&*self.role.view(), block);
+            account.owner.note_certified_block(&*node.role.view(), block);
         }
-        let has_old_light_log = self.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
-        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > self.checkpoint_in_folder();
+        let has_old_light_log = node.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
+        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > checkpoint_in_folder(node);
         self.guard =
             Some(Guard { file, record, receives, written: record, is_unwritable: false, logged, is_ahead, lost_batch });
-        self.await_guarded_finality();
+        self.await_guarded_finality(node);
         if has_old_light_log {
-            self.distrust_root_at_start();
+            self.distrust_root_at_start(node, cx);
         }
-        self.await_lost_batch(record.batched, &unclaimed)
+        self.await_lost_batch(node, cx, record.batched, &unclaimed)
     }
 
     /// Waits if the wallet log lacks the `last` send that she has batched, or others that are still `unclaimed`.
     /// If the wallet log knows of the loss, an earlier run has begun that wait, and this folder says whether it has ended.
-    fn await_lost_batch(&mut self, last: Option<Hash>, unclaimed: &[BlockId]) -> io::Result<()> {
+    fn await_lost_batch(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        last: Option<Hash>,
+        unclaimed: &[BlockId],
+    ) -> io::Result<()> {
         if last.is_none() && unclaimed.is_empty() {
             return Ok(());
         }
         let mut unlogged = BTreeSet::from_iter(unclaimed.iter().map(|send| send.hash).chain(last));
-        for entry in self.read_wallet_log()? {
+        for entry in self.read_wallet_log(cx)? {
             if let LogEntry::Batched(send) | LogEntry::BatchLost(send) = entry {
                 unlogged.remove(&send.hash);
             }
@@ -109,7 +121,7 @@ impl<D: Disk> Device<D> {
         if !unlogged.is_empty() {
             let is_list_whole = last.is_none_or(|last| self.guard.as_ref().is_some_and(|it| it.receives.names(last)));
             self.lost_sales = LostSales::Batch { is_list_whole };
-            self.await_income();
+            self.await_income(node, cx);
         }
         Ok(())
     }
@@ -126,17 +138,17 @@ impl<D: Disk> Device<D> {
         self.guard.as_ref().map_or(&[], |guard| &guard.lost_batch)
     }
 
-    fn update_guarded_batch(&mut self) {
+    fn update_guarded_batch(&mut self, node: &Node<D>) {
         let (Some(guard), Some(account)) = (&mut self.guard, &self.account) else { return };
         let is_back = |send: &BlockId| {
-            let payment = self.role.view().payment(send);
+            let payment = node.role.view().payment(send);
             payment.is_some_and(|it| it.claimed_at.is_some() || it.judgement.is_final && it.judgement.moved == 0)
         };
         guard.lost_batch.retain(|send| !is_back(send));
         if guard.written != guard.record || guard.logged != account.owner.last_logged() {
             // She signs no receive of a lost batch's send that has moved nothing, so another restore would forget that loss.
             let is_unclaimed_loss = |send: &&BlockId| {
-                let view = self.role.view();
+                let view = node.role.view();
                 let is_unclaimed = view.payment(send).is_some_and(|it| it.claimed_at.is_none());
                 is_unclaimed && is_back(send) && view.owing(send).owed > 0
             };
@@ -147,22 +159,28 @@ impl<D: Disk> Device<D> {
     }
 
     /// Whether the wallet log's last block is a later one than the guard's.
-    fn is_logged_after(&mut self, logged: BlockId, guarded: Option<BlockId>) -> io::Result<bool> {
+    fn is_logged_after(
+        &mut self,
+        node: &Node<D>,
+        cx: &mut Context<D>,
+        logged: BlockId,
+        guarded: Option<BlockId>,
+    ) -> io::Result<bool> {
         let Some(guarded) = guarded else { return Ok(true) };
-        if guarded == logged || guarded.seq < logged.seq && self.role.view().holds(&guarded) {
+        if guarded == logged || guarded.seq < logged.seq && node.role.view().holds(&guarded) {
             return Ok(guarded != logged);
         }
         // Sequence numbers do not say, since she goes on from a lower one after a branch of hers has lost.
-        let (entries, network) = (self.read_wallet_log()?, self.role.network());
+        let (entries, network) = (self.read_wallet_log(cx)?, node.role.network());
         Ok(entries.iter().any(|entry| matches!(entry, LogEntry::Signed { block, .. } if network.id(block) == guarded)))
     }
 
     /// Begins the wait for the guard's checkpoint, if the data folder lacks that. Call it again after a new ledger key.
-    pub(crate) fn await_guarded_finality(&mut self) {
+    pub(crate) fn await_guarded_finality(&mut self, node: &Node<D>) {
         if let (Some(guard), Some(account)) = (&self.guard, &mut self.account)
             && guard.is_ahead
         {
-            account.earlier_finality.guarded_root = guard.record.finality.checkpoint_in(self.role.network());
+            account.earlier_finality.guarded_root = guard.record.finality.checkpoint_in(node.role.network());
         }
     }
 
@@ -176,51 +194,53 @@ impl<D: Disk> Device<D> {
     /// Signs again the receives that only the guard knows of. They are the very same blocks, so that is no fork.
     ///
     /// It waits until she has compared her chain, since her key may have gone on from the same parent on another phone.
-    pub(crate) fn restore_guarded_receives(&mut self) {
+    pub(crate) fn restore_guarded_receives(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         let (Some(guard), Some(later)) = (&self.guard, self.owner().and_then(|owner| owner.later_block())) else {
             return;
         };
-        let (Some(Readiness::MissingBlocks), Some(head)) = (self.readiness(), self.role.view().head()) else { return };
-        let blocks = guard.receives.between(self.role.network(), head, later);
+        let (Some(Readiness::MissingBlocks), Some(head)) = (self.readiness(node), node.role.view().head()) else {
+            return;
+        };
+        let blocks = guard.receives.between(node.role.network(), head, later);
         if blocks.is_empty() {
             return;
         }
         for block in blocks {
-            let signature = self.cx.identity.key.sign_block(&self.role.network().id(&block));
+            let signature = cx.identity.key.sign_block(&node.role.network().id(&block));
             // Like any block that comes back, it shows that the disk is old, and its send may be missing.
-            self.role.insert_own_run(&self.cx, &Run::of_block(block, signature), RunSource::Neighbour);
+            node.role.insert_own_run(cx, &Run::of_block(block, signature), RunSource::Neighbour);
         }
-        self.role.finish_inserting(None);
-        if self.role.view().holds(&later) {
+        node.role.finish_inserting(None);
+        if node.role.view().holds(&later) {
             tracing::info!(block = ?later, "the owner's last receives have been restored from the guard");
-            self.poll_earlier_finality();
-            self.sleep.has_news = true;
-            self.cx.clock.wake_after(Timer::NextSlice);
+            self.poll_earlier_finality(node, cx);
+            cx.has_news = true;
+            cx.clock.wake_after(Timer::NextSlice);
         }
     }
 
     /// Records the last block in the wallet log, which is durable by then. Call it before that block leaves.
-    pub(crate) fn update_guard(&mut self) {
-        if self.guard.is_none() || self.cx.failure.is_some() {
+    pub(crate) fn update_guard(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        if self.guard.is_none() || cx.failure.is_some() {
             return;
         }
-        self.update_guarded_batch();
-        if let (Some(guard), Some(light)) = (&self.guard, self.role.serving_light_mut()) {
+        self.update_guarded_batch(node);
+        if let (Some(guard), Some(light)) = (&self.guard, node.role.serving_light_mut()) {
             light.raise_finality_serial(guard.record.finality_serial);
         }
-        let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), self.checkpoint_in_folder());
-        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return };
+        let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), checkpoint_in_folder(node));
+        let (Some(guard), network) = (&mut self.guard, node.role.network()) else { return };
         if let Some(block) = logged
             && guard.logged != logged
         {
             (guard.logged, guard.record.block) = (logged, logged);
-            guard.receives.end_in(&*self.role.view(), block);
+            guard.receives.end_in(&*node.role.view(), block);
         }
         if let Err(error) = guard.save(network)
             && guard.lacks_sale_or_block()
         {
             // That must not leave, and nothing else would hold it back.
-            self.cx.note_sync(Err(io::Error::new(error.kind(), format!("cannot write the guard: {error}"))));
+            cx.note_sync(Err(io::Error::new(error.kind(), format!("cannot write the guard: {error}"))));
             return;
         }
 
@@ -228,19 +248,19 @@ impl<D: Disk> Device<D> {
         guard.is_ahead &= is_beyond_folder;
         // An overrule, a new ledger key or the end of a stand-in has left the folder behind, and it is no old one.
         if is_beyond_folder && !guard.is_ahead {
-            self.keep_final();
+            self.keep_final(node, cx);
         }
     }
 
     /// Records the device's finality, which is durable by then. No client is told of it unless this succeeds.
-    pub(crate) fn guard_finality(&mut self) -> bool {
-        let (shown, in_folder) = (self.checkpoint_shown(), self.checkpoint_in_folder());
-        let (Some(guard), network) = (&mut self.guard, self.role.network()) else { return true };
+    pub(crate) fn guard_finality(&mut self, node: &Node<D>) -> bool {
+        let (shown, in_folder) = (checkpoint_shown(node), checkpoint_in_folder(node));
+        let (Some(guard), network) = (&mut self.guard, node.role.network()) else { return true };
         let guarded = guard.record.finality.checkpoint_in(network);
         if guarded < shown || guarded > in_folder && !guard.is_ahead {
             guard.record.finality = Finality::at(network, shown);
         }
-        if let Some(wallet) = self.role.wallet() {
+        if let Some(wallet) = node.role.wallet() {
             guard.record.finality_serial = guard.record.finality_serial.max(wallet.finality_serial());
         }
         guard.save(network).is_ok()
@@ -250,19 +270,19 @@ impl<D: Disk> Device<D> {
     pub(crate) fn is_guard_unwritable(&self) -> bool {
         self.guard.as_ref().is_some_and(|guard| guard.is_unwritable)
     }
+}
 
-    /// The last checkpoint on which an answer of this role can rest.
-    fn checkpoint_shown(&self) -> u64 {
-        let counted = self.full().map_or(0, |full| full.lattice.last_checkpoint().0);
-        let light = self.role.light().or_else(|| self.full()?.serving_stand_in());
-        counted.max(light.map_or(0, |light| light.root_of_finality))
-    }
+/// The last checkpoint on which an answer of this role can rest.
+fn checkpoint_shown<D: Disk>(node: &Node<D>) -> u64 {
+    let counted = node.full().map_or(0, |full| full.lattice.last_checkpoint().0);
+    let light = node.role.light().or_else(|| node.full()?.serving_stand_in());
+    counted.max(light.map_or(0, |light| light.root_of_finality))
+}
 
-    /// The last checkpoint that the data folder knows of, in the log of either role or of a stand-in.
-    fn checkpoint_in_folder(&self) -> u64 {
-        let root = self.role.wallet().and_then(|wallet| wallet.root()).map_or(0, |root| root.number);
-        self.checkpoint_shown().max(root).max(self.role.other_role().awaited(self.role.network()))
-    }
+/// The last checkpoint that the data folder knows of, in the log of either role or of a stand-in.
+fn checkpoint_in_folder<D: Disk>(node: &Node<D>) -> u64 {
+    let root = node.role.wallet().and_then(|wallet| wallet.root()).map_or(0, |root| root.number);
+    checkpoint_shown(node).max(root).max(node.role.other_role().awaited(node.role.network()))
 }
 
 impl<D: Disk> Guard<D> {

@@ -18,7 +18,7 @@ use kestrel_wallet::{Owner, View};
 
 pub use self::book::ORDER_TAGS_FILE;
 use self::book::TagBook;
-use crate::{Context, Device, Message, TagMessage};
+use crate::{Context, Message, Node, TagMessage, Wallet};
 
 /// How many relays each try may cross. After the last, only a new link is asked, as far as in the first.
 const RELAYS: [u8; 8] = [2, 8, 8, 64, 8, 64, 8, 64];
@@ -104,9 +104,9 @@ fn links<D>(cx: &Context<D>) -> BTreeSet<Peer> {
     cx.neighbours.keys().copied().filter(|peer| !peer.is_circuit()).collect()
 }
 
-impl<D: Disk> Device<D> {
-    pub(crate) fn hear_tags(&mut self, peer: Peer, message: TagMessage) {
-        let (tags, cx) = (&mut self.order_tags, &mut self.cx);
+impl<D: Disk> Wallet<D> {
+    pub(crate) fn hear_tags(&mut self, node: &Node<D>, cx: &mut Context<D>, peer: Peer, message: TagMessage) {
+        let tags = &mut self.order_tags;
         match message {
             TagMessage::Keep(new) => {
                 let payer = cx.address_of(peer);
@@ -114,18 +114,18 @@ impl<D: Disk> Device<D> {
                 let kept = tags.book.keep(&mut cx.disk, &payer, &theirs);
                 cx.note_sync(kept);
                 if !hers.is_empty() {
-                    self.keep_own_recoveries(&hers);
+                    self.keep_own_recoveries(node, cx, &hers);
                 }
             }
-            TagMessage::Search { search, relays_left, sends } => self.hear_search(peer, search, relays_left, sends),
+            TagMessage::Search { search, relays_left, sends } => self.hear_search(cx, peer, search, relays_left, sends),
             TagMessage::Found(search, found) => match tags.paths.iter_mut().find(|path| path.search == search) {
                 Some(Path { to_payer: None, .. }) => {
-                    let (mut hers, owner) = (self.learn_tags(&found), self.cx.identity.address());
+                    let (mut hers, owner) = (self.learn_tags(cx, &found), cx.identity.address());
                     hers.extend(found.iter().filter(|tag| self.order_tags.seals.wants(tag)));
-                    let kept = self.order_tags.book.keep(&mut self.cx.disk, &owner, &hers);
-                    self.cx.note_sync(kept);
+                    let kept = self.order_tags.book.keep(&mut cx.disk, &owner, &hers);
+                    cx.note_sync(kept);
                     if found.iter().any(|tag| self.order_tags.seals.wants(tag)) {
-                        self.discharge_retried_incomes(self.order_tags.seals.pairs.clone());
+                        self.discharge_retried_incomes(cx, self.order_tags.seals.pairs.clone());
                     }
                 }
                 Some(Path { to_payer: Some(next), answers, .. })
@@ -139,8 +139,15 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn hear_search(&mut self, peer: Peer, search: ShortHash, relays_left: u8, mut sends: Vec<ShortHash>) {
-        let (tags, cx) = (&mut self.order_tags, &mut self.cx);
+    fn hear_search(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        search: ShortHash,
+        relays_left: u8,
+        mut sends: Vec<ShortHash>,
+    ) {
+        let tags = &mut self.order_tags;
         let is_repeat = tags.paths.iter().any(|path| path.search == search);
         if is_repeat || !tags.budgets.take(cx.clock.now(), cx.address_of(peer)) {
             return;
@@ -160,7 +167,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// Gives the owner those of these tags that she wants, and returns the true ones.
-    fn learn_tags(&mut self, tags: &[OrderTag]) -> Vec<OrderTag> {
+    fn learn_tags(&mut self, cx: &Context<D>, tags: &[OrderTag]) -> Vec<OrderTag> {
         let Some(account) = &mut self.account else { return Vec::new() };
         let wanted = account.owner.untagged_sends().map(|send| (ShortHash::from(send.hash), *send));
         let (wanted, mut hers) = (BTreeMap::from_iter(wanted), Vec::new());
@@ -169,38 +176,38 @@ impl<D: Disk> Device<D> {
                 && account.owner.learn_tag(*send, tag)
             {
                 hers.push(*tag);
-                self.cx.clock.wake_after(Timer::FollowUp);
+                cx.clock.wake_after(Timer::FollowUp);
             }
         }
         hers
     }
 
     /// Tells the owner what her own notes say, and searches for the tags that she lacks.
-    pub(crate) fn seek_orders(&mut self) {
-        self.exchange_recoveries();
-        self.search_for_seals();
+    pub(crate) fn seek_orders(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        self.exchange_recoveries(node, cx);
+        self.search_for_seals(cx);
         let Some(account) = &mut self.account else { return };
         let noted = account.owner.sends_without_request().filter_map(|it| Some((*it, self.notes.get(it)?.request?)));
         for (send, request) in Vec::from_iter(noted) {
             account.owner.learn_request(send, request);
-            self.cx.clock.wake_after(Timer::FollowUp);
+            cx.clock.wake_after(Timer::FollowUp);
         }
         let may_flood = account.owner.awaits_tags();
         if !self.order_tags.own.wanted.iter().eq(account.owner.untagged_sends()) {
             self.order_tags.own =
                 OwnSearch { wanted: account.owner.untagged_sends().copied().collect(), ..OwnSearch::default() };
             let held = Vec::from_iter(self.order_tags.book.tags().copied());
-            if !self.learn_tags(&held).is_empty() {
+            if !self.learn_tags(cx, &held).is_empty() {
                 return;
             }
         }
         if !self.order_tags.own.wanted.is_empty() {
-            self.search_for_tags(may_flood);
+            self.search_for_tags(cx, may_flood);
         }
     }
 
-    fn search_for_tags(&mut self, may_flood: bool) {
-        let (own, cx) = (&mut self.order_tags.own, &mut self.cx);
+    fn search_for_tags(&mut self, cx: &mut Context<D>, may_flood: bool) {
+        let own = &mut self.order_tags.own;
         let (links, mut relays_left) = (links(cx), if may_flood { RELAYS[0] } else { 0 });
         if may_flood && !links.is_empty() && own.tries < RELAYS.len() && cx.clock.reached(own.next_try) {
             own.next_try = cx.clock.now() + Timer::TagSearch.period() * (1 << own.tries);
@@ -213,7 +220,7 @@ impl<D: Disk> Device<D> {
             return;
         }
         let mut search = ShortHash([0; 8]);
-        self.challenges.fill(&mut search.0);
+        cx.challenges.fill(&mut search.0);
         // If they do not all fit, each try starts at a random one.
         let mut sends = Vec::from_iter(own.wanted.iter().map(|send| ShortHash::from(send.hash)));
         sends.sort_by_key(|send| (*send < search, *send));

@@ -8,19 +8,19 @@ use std::collections::BTreeSet;
 use kestrel_store::Disk;
 use kestrel_wallet::order_tag::OrderTag;
 
-use crate::{Device, Message, TagMessage};
+use crate::{Context, Message, Node, TagMessage, Wallet};
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Keeps the owner's new tags, and tells the links that have not been told.
-    pub(super) fn exchange_recoveries(&mut self) {
+    pub(super) fn exchange_recoveries(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         let new = self.account.as_mut().map(|account| account.owner.take_recovery_tags()).unwrap_or_default();
-        let peers = self.cx.neighbours.keys().filter(|peer| !peer.is_circuit());
+        let peers = cx.neighbours.keys().filter(|peer| !peer.is_circuit());
         if new.is_empty() && self.order_tags.told.as_ref().is_some_and(|told| told.iter().eq(peers.clone())) {
             return;
         }
         let links = BTreeSet::from_iter(peers.copied());
-        self.keep_own_recoveries(&new);
-        let (tags, cx) = (&mut self.order_tags, &mut self.cx);
+        self.keep_own_recoveries(node, cx, &new);
+        let tags = &mut self.order_tags;
         let told = tags.told.replace(links.clone()).unwrap_or_default();
         for peer in links {
             let latest = |account| Vec::from_iter(tags.book.recoveries_of(&account).take(TagMessage::MOST_TAGS));
@@ -36,12 +36,12 @@ impl<D: Disk> Device<D> {
     }
 
     /// Stores tags that the owner has made, and reminds her of all that are stored.
-    pub(super) fn keep_own_recoveries(&mut self, hers: &[OrderTag]) {
-        let (book, address) = (&mut self.order_tags.book, self.cx.identity.address());
-        let kept = book.keep(&mut self.cx.disk, &address, hers);
-        self.cx.note_sync(kept);
+    pub(super) fn keep_own_recoveries(&mut self, node: &Node<D>, cx: &mut Context<D>, hers: &[OrderTag]) {
+        let (book, address) = (&mut self.order_tags.book, cx.identity.address());
+        let kept = book.keep(&mut cx.disk, &address, hers);
+        cx.note_sync(kept);
         if let Some(account) = &mut self.account {
-            book.recoveries_of(&address).for_each(|tag| account.owner.recall_recovery(&*self.role.view(), &tag));
+            book.recoveries_of(&address).for_each(|tag| account.owner.recall_recovery(&*node.role.view(), &tag));
         }
     }
 }

@@ -12,7 +12,7 @@ use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::order_tag::{OrderTag, ShortHash};
 
 use super::{RELAYS, links};
-use crate::{Device, Message, TagMessage};
+use crate::{Context, Message, TagMessage, Wallet};
 
 /// So many pairs of a loser and a winner are compared in one review, since a cheat can make any number.
 const MOST_PAIRS: usize = TagMessage::MOST_TAGS;
@@ -31,10 +31,10 @@ impl SealSearch {
     }
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Of these losers, each with a winner that may be its retry, has the owner discharge those that the tags show to be retried.
     /// The other seals are sought.
-    pub(crate) fn discharge_retried_incomes(&mut self, mut pairs: Vec<(BlockId, BlockId)>) {
+    pub(crate) fn discharge_retried_incomes(&mut self, cx: &mut Context<D>, mut pairs: Vec<(BlockId, BlockId)>) {
         pairs.truncate(MOST_PAIRS);
         let (book, mut wanted) = (&self.order_tags.book, Vec::new());
         let (mut retried, mut retries) = (BTreeMap::new(), BTreeSet::new());
@@ -54,11 +54,11 @@ impl<D: Disk> Device<D> {
         let seals = &mut self.order_tags.seals;
         seals.pairs = pairs;
         if wanted != seals.wanted {
-            (seals.wanted, seals.asked, self.sleep.has_news) = (wanted, BTreeSet::new(), true);
+            (seals.wanted, seals.asked, cx.has_news) = (wanted, BTreeSet::new(), true);
         }
         if let Some(account) = &mut self.account {
             let discharges = retried.into_iter().map(|(loser, retry)| Discharge { loser, retry });
-            self.sleep.has_news |= account.owner.note_retried_incomes(discharges.collect());
+            cx.has_news |= account.owner.note_retried_incomes(discharges.collect());
         }
     }
 
@@ -67,8 +67,8 @@ impl<D: Disk> Device<D> {
     }
 
     /// Asks each link once. Nothing is flooded, since the payer's discharge ends the loss too.
-    pub(super) fn search_for_seals(&mut self) {
-        let (seals, cx) = (&mut self.order_tags.seals, &mut self.cx);
+    pub(super) fn search_for_seals(&mut self, cx: &mut Context<D>) {
+        let seals = &mut self.order_tags.seals;
         if seals.wanted.is_empty() {
             return;
         }
@@ -79,7 +79,7 @@ impl<D: Disk> Device<D> {
             return;
         }
         let mut search = ShortHash([0; 8]);
-        self.challenges.fill(&mut search.0);
+        cx.challenges.fill(&mut search.0);
         for peer in seals.asked.difference(&asked) {
             let sends = seals.wanted.iter().map(|seal| seal.send).collect();
             cx.send(*peer, Message::Tags(TagMessage::Search { search, relays_left: RELAYS[0], sends }));

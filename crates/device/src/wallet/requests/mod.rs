@@ -21,7 +21,7 @@ use kestrel_wallet::note::{Note, RequestName, SignedNote};
 
 use self::open::OpenRequests;
 pub use self::open::TillSale;
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 /// A request looks at so many of the payments that came before it, since a customer may have paid early.
 const EARLIER_INCOMES: usize = 50;
@@ -77,23 +77,29 @@ impl<F: File> Requests<F> {
     }
 }
 
-/// Call each of these straight after [`Device::review_history`] has said that no work is left.
-impl<D: Disk> Device<D> {
+/// Call each of these straight after [`Wallet::review_history`] has said that no work is left.
+impl<D: Disk> Wallet<D> {
     /// Opens a request, unless that has been done in this run. Says whether it has.
-    pub fn open_request(&mut self, name: RequestName) -> bool {
-        self.open_or_resume(name, None)
+    pub fn open_request(&mut self, node: &Node<D>, cx: &mut Context<D>, name: RequestName) -> bool {
+        self.open_or_resume(node, cx, name, None)
     }
 
-    /// [`Device::open_request`] for a client that will call [`Device::serve`] before it shows an answer.
-    pub fn open_sale(&mut self, sale: TillSale) -> bool {
-        self.open_or_resume(RequestName::of_key(sale.key.as_bytes()), Some(sale))
+    /// [`Wallet::open_request`] for a client that will call [`Wallet::serve`] before it shows an answer.
+    pub fn open_sale(&mut self, node: &Node<D>, cx: &mut Context<D>, sale: TillSale) -> bool {
+        self.open_or_resume(node, cx, RequestName::of_key(sale.key.as_bytes()), Some(sale))
     }
 
-    fn open_or_resume(&mut self, name: RequestName, sale: Option<TillSale>) -> bool {
+    fn open_or_resume(
+        &mut self,
+        node: &Node<D>,
+        cx: &mut Context<D>,
+        name: RequestName,
+        sale: Option<TillSale>,
+    ) -> bool {
         if self.requests.open.resume(name) {
             return true;
         }
-        let is_catching_up = !self.may_sign();
+        let is_catching_up = !self.may_sign(node);
         if !self.requests.is_open(name)
             && let Some(account) = &mut self.account
         {
@@ -101,28 +107,28 @@ impl<D: Disk> Device<D> {
             let next_arrival = account.owner.next_arrival();
             let open = &mut self.requests.open;
             let written =
-                account.sync().and_then(|()| open.open(&mut self.cx.disk, name, next_arrival, is_catching_up, sale));
-            self.sleep.has_news |= written.is_err();
-            self.cx.note_sync(written);
+                account.sync().and_then(|()| open.open(&mut cx.disk, name, next_arrival, is_catching_up, sale));
+            cx.has_news |= written.is_err();
+            cx.note_sync(written);
         }
         false
     }
 
     /// The payments to the owner that name a request, have answered it, or came since or just before it was opened.
     /// Oldest first. There are none unless the request is open.
-    pub fn incomes_for(&self, request: RequestName) -> Vec<Income> {
+    pub fn incomes_for(&self, node: &Node<D>, request: RequestName) -> Vec<Income> {
         let (Some(owner), Some(opening)) = (self.owner(), self.requests.open.get(request)) else { return Vec::new() };
-        let view = self.role.view();
+        let view = node.role.view();
         let later = owner.arrivals_from(opening.first_arrival).filter_map(|send| view.number_of(send));
         let mut numbers = BTreeSet::from_iter(later);
         let incomes = owner.history().entries().iter().rev().filter(|(_, entry)| entry.direction == Direction::In);
         let others = incomes.map(|(number, _)| *number).filter(|number| !numbers.contains(number));
         numbers.extend(Vec::from_iter(others.take(EARLIER_INCOMES)));
         numbers.extend(self.notes.sends_about(request).iter().filter_map(|send| view.number_of(send)));
-        numbers.into_iter().filter_map(|number| self.income(&*view, request, number)).collect()
+        numbers.into_iter().filter_map(|number| self.income(node, &*view, request, number)).collect()
     }
 
-    fn income(&self, view: &dyn View, request: RequestName, number: u32) -> Option<Income> {
+    fn income(&self, node: &Node<D>, view: &dyn View, request: RequestName, number: u32) -> Option<Income> {
         let (owner, opening) = (self.owner()?, self.requests.open.get(request)?);
         let (entry, payment) = (owner.history().entries().get(&number)?, view.listed(number)?);
         // Any other repayment is for goods that she has handed over already.
@@ -152,7 +158,7 @@ impl<D: Disk> Device<D> {
         let needs_name = leaves_no_trace || came_while_catching_up;
         let novelty = if !is_since_opening || was_claimed_before || needs_name && !is_for_request {
             Novelty::MaybeOld
-        } else if !self.may_sign() {
+        } else if !self.may_sign(node) {
             Novelty::NotKnownYet
         } else if may_be_accepted || came_while_catching_up && opening.was_catching_up {
             Novelty::ForOwnerToSay
@@ -165,16 +171,22 @@ impl<D: Disk> Device<D> {
     }
 
     /// Makes a payment an answer to a request, if it is new and has answered no other. Says whether it is one now.
-    pub fn answer_request(&mut self, request: RequestName, send: &BlockId) -> bool {
+    pub fn answer_request(
+        &mut self,
+        node: &Node<D>,
+        cx: &mut Context<D>,
+        request: RequestName,
+        send: &BlockId,
+    ) -> bool {
         if let Some(answered) = self.notes.answered(send) {
             return answered == request;
         }
-        let number = self.role.view().number_of(send);
-        let income = number.and_then(|number| self.income(&*self.role.view(), request, number));
+        let number = node.role.view().number_of(send);
+        let income = number.and_then(|number| self.income(node, &*node.role.view(), request, number));
         let is_new = income.is_some_and(|income| matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay));
         if is_new {
             self.notes.set_answered(*send, request);
-            self.sleep.has_news = true;
+            cx.has_news = true;
         }
         is_new
     }
@@ -195,47 +207,47 @@ impl<D: Disk> Device<D> {
     }
 
     /// Signs a note for one of the owner's payments and sends it to the payee, unless that payment has a note.
-    pub fn send_note(&mut self, note: Note) {
-        self.notes.send(SignedNote::sign(self.role.network(), &self.cx.identity.key, note));
-        self.sleep.has_news = true;
+    pub fn send_note(&mut self, node: &Node<D>, cx: &mut Context<D>, note: Note) {
+        self.notes.send(SignedNote::sign(node.role.network(), &cx.identity.key, note));
+        cx.has_news = true;
     }
 
     /// Gives an arrival to those of these sends that are new to this disk.
-    pub(crate) fn note_arrivals(&mut self, sends: &[BlockId]) {
+    pub(crate) fn note_arrivals(&mut self, node: &Node<D>, sends: &[BlockId]) {
         if sends.is_empty() {
             return;
         }
-        let is_catching_up = !self.requests.was_ready || !self.may_sign();
+        let is_catching_up = !self.requests.was_ready || !self.may_sign(node);
         if let Some(account) = &mut self.account {
-            account.owner.note_arrivals(&*self.role.view(), sends, self.calendar.minute, is_catching_up);
+            account.owner.note_arrivals(&*node.role.view(), sends, self.calendar.minute, is_catching_up);
         }
     }
 
     /// A payment that moves nothing arrives only when the history is reviewed, so that is done as soon as her readiness changes.
-    pub(crate) fn poll_requests(&mut self) {
-        let is_ready = self.may_sign();
-        if self.requests.was_ready != is_ready && (self.requests.open.is_empty() || self.review_history()) {
+    pub(crate) fn poll_requests(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        let is_ready = self.may_sign(node);
+        if self.requests.was_ready != is_ready && (self.requests.open.is_empty() || self.review_history(node, cx)) {
             self.requests.was_ready = is_ready;
         }
     }
 
     /// Sends and stores the notes, and tells the history of each payment that has got a note or answered a request.
-    pub(crate) fn poll_notes(&mut self) {
+    pub(crate) fn poll_notes(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         for payee in self.notes.take_enrolled() {
-            if let Some(wallet) = self.role.wallet_mut() {
+            if let Some(wallet) = node.role.wallet_mut() {
                 wallet.note_enrolled(payee);
             }
         }
         let edited = self.notes.take_edited();
         if let Some(account) = &mut self.account {
-            for number in edited.iter().filter_map(|send| self.role.view().number_of(send)) {
+            for number in edited.iter().filter_map(|send| node.role.view().number_of(send)) {
                 account.owner.note_change(number);
             }
         }
         // An open request must not forget that it has been paid.
         let is_needed = |send: &BlockId, answered: Option<RequestName>| {
-            answered.is_some_and(|name| self.requests.is_open(name)) || self.role.view().payment(send).is_some()
+            answered.is_some_and(|name| self.requests.is_open(name)) || node.role.view().payment(send).is_some()
         };
-        self.notes.poll(&mut self.cx, self.role.network(), is_needed);
+        self.notes.poll(cx, node.role.network(), is_needed);
     }
 }

@@ -9,16 +9,18 @@ use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{LogEntry, Refusal, Served};
 
 use super::TillSale;
-use crate::Device;
+use crate::{Context, Node, Wallet};
 
 /// Stands for a screen that has recorded nothing.
 const UNKNOWN_SCREEN: Served = Served { screen: Hash::MAX, minute: None, was_risky: false };
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Wallet<D> {
     /// Records durably that a screen is about to show an answer for the payments of one sale. Returns what another screen
     /// has shown for any of them, if one has. The others then get that record too. `request` is set if the screen is its till.
     pub fn serve(
         &mut self,
+        node: &Node<D>,
+        cx: &mut Context<D>,
         sends: &[BlockId],
         request: Option<RequestName>,
         screen: Hash,
@@ -37,13 +39,13 @@ impl<D: Disk> Device<D> {
             if account.owner.served(send).is_some_and(|held| is_risky || !held.was_risky || held == record) {
                 continue;
             }
-            account.write(self.role.network(), LogEntry::Served(*send, record)).map_err(|_| Refusal::StorageFull)?;
-            if let Some(number) = self.role.view().number_of(send) {
+            account.write(node.role.network(), LogEntry::Served(*send, record)).map_err(|_| Refusal::StorageFull)?;
+            if let Some(number) = node.role.view().number_of(send) {
                 account.owner.note_change(number);
             }
-            self.sleep.has_news = true;
+            cx.has_news = true;
         }
-        self.cx.note_sync(account.sync());
+        cx.note_sync(account.sync());
         Ok(earlier)
     }
 

@@ -11,7 +11,6 @@ mod rounds;
 
 use std::time::Duration;
 
-use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
@@ -20,7 +19,7 @@ use self::leases::Holder;
 pub(super) use self::rounds::Age;
 use super::Full;
 use crate::message::age::{AgeMessage, Challenge, Heads, MOST_ASKERS, Response};
-use crate::{Context, Device, Message};
+use crate::{Context, Message, Node};
 
 /// Challenges that wait at the ledger until it has confirmed the question with this number.
 pub(super) struct Unstamped {
@@ -29,48 +28,37 @@ pub(super) struct Unstamped {
     since: Duration,
 }
 
-impl<D: Disk> Device<D> {
+impl<D: Disk> Node<D> {
     /// How long ago this full node last held all that the ledger had anchored. None if it has had no proof of that.
     pub fn age(&self, now: Duration) -> Option<Duration> {
         self.full()?.age.get(now)
     }
 
-    pub(crate) fn hear_age_message(&mut self, peer: Peer, message: AgeMessage) {
+    pub(crate) fn hear_age_message(&mut self, cx: &mut Context<D>, peer: Peer, message: AgeMessage) {
         let Some(full) = self.role.full_mut() else { return };
         match message {
             AgeMessage::Challenge(challenge) if challenge.askers().count() > MOST_ASKERS => {}
             AgeMessage::Challenge(challenge) => {
-                full.grant_leases(&self.cx, Holder::Child(peer), &challenge.asks);
+                full.grant_leases(cx, Holder::Child(peer), &challenge.asks);
                 full.age.hear_challenge(peer, challenge);
             }
             AgeMessage::Outdated(askers) if full.age.leases.is_upstream(peer) => {
                 askers.into_iter().for_each(|asker| full.age.leases.end(asker));
             }
             AgeMessage::Outdated(_) => {}
-            AgeMessage::Response(response) => full.hear_response(&mut self.cx, peer, *response),
+            AgeMessage::Response(response) => full.hear_response(cx, peer, *response),
         }
     }
 
     /// The ledger stamps the challenges that have come. Any other full node sends its own, if that is due.
-    pub(crate) fn poll_challenges(&mut self) {
-        let upstream = self.next_full_node_to_ledger();
+    pub(crate) fn poll_challenges(&mut self, cx: &mut Context<D>, upstream: Option<Peer>) {
         let Some(full) = self.role.full_mut() else { return };
         if full.is_serving_ledger() {
-            full.stamp_challenges(&mut self.cx);
+            full.stamp_challenges(cx);
         } else if let Some(upstream) = upstream {
-            full.challenge(&mut self.cx, upstream);
+            full.challenge(cx, upstream);
         }
-        full.review_leases(&mut self.cx);
-    }
-
-    fn next_full_node_to_ledger(&self) -> Option<Peer> {
-        if self.route()?.destination != Destination::Ledger {
-            None
-        } else if self.light_next_hop().is_some() {
-            self.upward_circuits().next()
-        } else {
-            self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer))
-        }
+        full.review_leases(cx);
     }
 }
 

@@ -11,14 +11,14 @@ const SEARCHED_BLOCKS: u32 = 4096;
 
 /// What is expedited of a block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Part {
+pub(crate) enum Part {
     Head,
     Chain,
 }
 
 impl Part {
     /// For a chain, how many blocks lead to this one from the last that is anchored.
-    pub(super) fn blocks(self, id: &BlockId, anchored: u32) -> Option<u32> {
+    pub(crate) fn blocks(self, id: &BlockId, anchored: u32) -> Option<u32> {
         if self == Self::Chain { Some(id.seq.saturating_sub(anchored)) } else { None }
     }
 }
@@ -61,13 +61,13 @@ impl LateBlocks {
     }
 
     /// A light wallet says which they are in each flush.
-    pub(super) fn replace_all(&mut self, now: Duration, blocks: Vec<BlockId>) {
+    pub(crate) fn replace_all(&mut self, now: Duration, blocks: Vec<BlockId>) {
         blocks.iter().for_each(|id| self.add(now, *id));
         self.blocks.retain(|_, late| blocks.contains(&late.id));
     }
 
     /// While gossip cannot leave, any block may wait here alone: its witness has left it to this node, or was this node before a restart.
-    pub(super) fn follow_lattice(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, has_no_gossip: bool) {
+    pub(crate) fn follow_lattice(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, has_no_gossip: bool) {
         self.blocks.retain(|_, late| lattice.find(&late.id).is_some_and(|at| is_unanchored_winner(lattice, at)));
         if !has_no_gossip {
             self.stalled = None;
@@ -86,7 +86,7 @@ impl LateBlocks {
     }
 
     /// The last gateway may have failed before it passed on what it was sent.
-    pub(super) fn follow_gateway(&mut self, gateway: Option<[u8; 4]>) {
+    pub(crate) fn follow_gateway(&mut self, gateway: Option<[u8; 4]>) {
         if gateway != self.gateway {
             self.gateway = gateway;
             self.blocks.values_mut().for_each(|late| late.sent = None);
@@ -94,12 +94,12 @@ impl LateBlocks {
     }
 
     /// The usual way gets its time from when there is a route again.
-    pub(super) fn lose_route(&mut self) {
+    pub(crate) fn lose_route(&mut self) {
         (self.blocks, self.stalled) = (BTreeMap::new(), None);
     }
 
     /// What is to go now. An owner who is still a neighbour can deliver her chain herself.
-    pub(super) fn take_due(&mut self, clock: &Clock, is_absent: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, Part)> {
+    pub(crate) fn take_due(&mut self, clock: &Clock, is_absent: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, Part)> {
         let mut due = Vec::new();
         for late in self.blocks.values_mut().filter(|late| clock.expired(Timer::LateBlock, late.since)) {
             let last = if late.is_witnessed && is_absent(&late.id) { Part::Chain } else { Part::Head };
