@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Network, PublicKey};
-use kestrel_light::{Destination, Exchange, Floor, Relay, Router};
+use kestrel_light::{Destination, Exchange, Transport};
 use kestrel_sync::{Clock, Config, Peer};
 use kestrel_wallet::{Identity, Witnessing};
 
@@ -21,11 +21,7 @@ pub struct Context<D> {
     pub(crate) neighbours: BTreeMap<Peer, Neighbour>,
     /// See [`crate::device::closed_relays`].
     pub(crate) closed_links: BTreeMap<Peer, Neighbour>,
-    pub(crate) router: Router,
-    /// See [`kestrel_light::Way::Shortcut`].
-    pub(crate) shortcuts: Router,
-    pub(crate) relay: Relay,
-    pub(crate) floor: Floor,
+    pub(crate) transport: Transport,
     pub(crate) exchange: Exchange,
     pub(crate) start_up: start_up::StartUp,
     /// The source of its challenges and other secret random bytes.
@@ -85,15 +81,13 @@ impl Neighbour {
 impl<D> Context<D> {
     pub(crate) fn new(disk: D, identity: Identity, seed: &[u8; 32]) -> Self {
         Self {
-            router: Router::new(identity.address()),
-            shortcuts: Router::new(identity.address()),
-            floor: Floor::new(identity.key.clone(), identity.enrolment.clone()),
+            transport: Transport::new(identity.key.clone(), identity.enrolment.clone()),
             identity,
             config: Config::DEFAULT,
             clock: Clock::default(),
             neighbours: BTreeMap::new(),
             closed_links: BTreeMap::new(),
-            relay: Relay::default(),
+
             exchange: Exchange::default(),
             start_up: start_up::StartUp::default(),
             challenges: blake3::Hasher::new_keyed(seed).update(b"head queries").finalize_xof(),
@@ -115,12 +109,6 @@ impl<D> Context<D> {
 
     pub(crate) fn send_all(&mut self, messages: Vec<(Peer, impl Into<Message>)>) {
         self.actions.extend(messages.into_iter().map(|(peer, message)| Action::Send(peer, message.into())));
-    }
-
-    /// The best other node that a route or a distance claims.
-    pub(crate) fn best_node_in_reach(&self) -> Option<Destination> {
-        let route = self.router.route().filter(|_| self.router.next_hop().is_some());
-        route.map(|route| route.destination).into_iter().chain(self.floor.better_node()).min()
     }
 
     /// Makes the next flush a whole one.
@@ -185,7 +173,8 @@ impl<D> Context<D> {
 
     /// Whether a neighbour claims no route to the ledger, or has not done so yet.
     pub(crate) fn may_be_cut_off(&self, peer: Peer) -> bool {
-        !peer.is_circuit() && self.router.heard(peer).is_none_or(|route| route.destination != Destination::Ledger)
+        !peer.is_circuit()
+            && self.transport.router.heard(peer).is_none_or(|route| route.destination != Destination::Ledger)
     }
 
     /// Whether it is also known to be a full node, which will then get no checkpoint.

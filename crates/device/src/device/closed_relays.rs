@@ -49,8 +49,7 @@ impl<D: Disk> Device<D> {
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
         self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
         self.node.standings.link_up(peer, address, self.cx.identity.address());
-        self.cx.router.link_up(peer, address);
-        self.cx.relay.link_up(peer, address);
+        self.cx.transport.closed_link_up(peer, address);
         self.circuits.switch.link_up(peer, address);
     }
 
@@ -82,14 +81,15 @@ impl<D: Disk> Device<D> {
                 known.is_told = tell_standing(&self.node.role, &mut self.cx, peer, &address);
             }
             let route = self.review_closed_route(peer, address);
-            if self.cx.router.heard(peer) != route.as_ref() {
+            if self.cx.transport.router.heard(peer) != route.as_ref() {
                 self.hear_route(peer, route);
             }
         }
     }
 
     fn review_closed_route(&mut self, peer: Peer, address: Address) -> Option<Route> {
-        let (known, router, clock) = (self.closed_relays.keys.get_mut(&address)?, &self.cx.router, &self.cx.clock);
+        let (known, router, clock) =
+            (self.closed_relays.keys.get_mut(&address)?, &self.cx.transport.router, &self.cx.clock);
         let claimed = router.heard(peer).map_or(Destination::Ledger, |route| route.destination);
         if router.reach(clock).proved.is_some_and(|proved| proved <= claimed) {
             known.unproved_since = None;
@@ -108,7 +108,8 @@ impl<D: Disk> Device<D> {
 
     fn has_way_round(&self, closed: &Address, destination: Destination) -> bool {
         let me = self.cx.identity.address();
-        let mut open = self.cx.router.routed_neighbours().filter(|(peer, _)| self.cx.neighbours.contains_key(peer));
+        let mut open =
+            self.cx.transport.router.routed_neighbours().filter(|(peer, _)| self.cx.neighbours.contains_key(peer));
         open.any(|(_, route)| route.destination <= destination && !route.passes(closed) && !route.passes(&me))
     }
 }

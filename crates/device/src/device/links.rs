@@ -50,10 +50,7 @@ impl<D: Disk> Device<D> {
         if !peer.is_circuit() {
             self.node.write_offs.link_up(&mut self.cx, peer);
             self.node.standings.link_up(peer, address, self.cx.identity.address());
-            self.cx.router.link_up(peer, address);
-            self.cx.shortcuts.link_up(peer, address);
-            self.cx.relay.link_up(peer, address);
-            self.cx.floor.link_up(&self.cx.clock, peer, address);
+            self.cx.transport.link_up(&self.cx.clock, peer, address);
             self.circuits.switch.link_up(peer, address);
             if self.node.role.has_owner()
                 && let Some(greeting) = self.cx.start_up.greeting(&self.cx.clock)
@@ -75,10 +72,7 @@ impl<D: Disk> Device<D> {
         self.dismissed.link_down(peer);
         self.node.standings.link_down(peer);
         self.alarm.replaced_ledger.take_if(|link| *link == peer);
-        self.cx.router.link_down(&self.cx.clock, peer);
-        self.cx.shortcuts.link_down(&self.cx.clock, peer);
-        self.cx.relay.link_down(peer);
-        self.cx.floor.link_down(peer);
+        self.cx.transport.link_down(&self.cx.clock, peer);
         self.cx.exchange.link_down(peer);
         self.circuits.switch.link_down(peer);
         self.circuits.close_link(peer);

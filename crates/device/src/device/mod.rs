@@ -354,7 +354,7 @@ impl<D: Disk> Device<D> {
     /// Tells it the time of day, in minutes since 1970. The ledger writes that in the state roots that it signs, and any
     /// device in the queries that it floods.
     pub fn set_minute(&mut self, minute: u32) {
-        self.cx.floor.set_minute(minute);
+        self.cx.transport.floor.set_minute(minute);
         self.wallet.calendar.today = Some(kestrel_lattice::Day::of(minute));
         self.wallet.calendar.minute = Some(minute);
         self.node.set_minute_of_roots(minute);

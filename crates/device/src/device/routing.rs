@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use kestrel_light::{
     Ability, Announcement, Arrival, Arrived, Destination, Hello, Item, Message, Query, Received, Repeats, Report,
-    Route, Routers,
+    Route, Routers, Via,
 };
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
 use crate::node::any_role::AnyRole;
-use crate::{Context, Device, Offence};
+use crate::{Device, Offence};
 
 /// A certified node is preferred to a nearer full node that is not, up to so many links. That is about three villages.
 const NEAR_LINKS: usize = 24;
@@ -20,7 +20,7 @@ const NEAR_LINKS: usize = 24;
 impl<D: Disk> Device<D> {
     /// Its way to the ledger, or else to the best full node in reach. It may be that node itself.
     pub fn route(&self) -> Option<&Route> {
-        self.cx.router.route()
+        self.cx.transport.router.route()
     }
 
     /// The bytes for a message of [`Device::flush`]. They are fewer than [`crate::Message::encode`] gives, but every message that
@@ -41,16 +41,16 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn poll_routes(&mut self) {
         let ability = self.node.role.ability(&self.cx);
-        let routes = self.cx.router.poll(&self.cx.clock, ability);
+        let routes = self.cx.transport.router.poll(&self.cx.clock, ability);
         let offer = match &mut self.node.role {
             AnyRole::Full(full) => full.review_shortcut(&mut self.cx),
             AnyRole::Light(_) => Ability::default(),
         };
-        let to_ledger = self.cx.router.route().filter(|route| route.destination == Destination::Ledger);
+        let to_ledger = self.cx.transport.router.route().filter(|route| route.destination == Destination::Ledger);
         let shorter_than_gateway = to_ledger.map_or(usize::MAX, |route| route.links().saturating_sub(2));
         let offer = Ability { most_links: Some(shorter_than_gateway), near_links: Some(NEAR_LINKS), ..offer };
         // A wallet asks as soon as it has a route, so it must know of the shortcut by then.
-        for Announcement { peer, route, .. } in self.cx.shortcuts.poll(&self.cx.clock, offer) {
+        for Announcement { peer, route, .. } in self.cx.transport.shortcuts.poll(&self.cx.clock, offer) {
             self.cx.send(peer, Message::Shortcut(route));
         }
         for Announcement { peer, route, cause } in routes {
@@ -66,33 +66,21 @@ impl<D: Disk> Device<D> {
         let is_starting = self.node.full().is_some_and(|full| full.is_starting_ledger(&self.cx));
         let own = if is_starting { Some(Destination::Ledger) } else { ability.destination };
         let cx = &mut self.cx;
-        let route = cx.router.route().filter(|_| cx.router.answers());
-        cx.floor.set_own(&cx.clock, own, route.map(|route| route.destination).or(ability.destination));
+        let route = cx.transport.router.route().filter(|_| cx.transport.router.answers());
+        cx.transport.floor.set_own(&cx.clock, own, route.map(|route| route.destination).or(ability.destination));
         if !is_silent {
-            cx.floor.review_heartbeat(&cx.clock, self.node.role.network(), last_checkpoint);
+            cx.transport.floor.review_heartbeat(&cx.clock, self.node.role.network(), last_checkpoint);
         }
-    }
-
-    /// Whether its route claims to reach the ledger, and no heartbeat has borne that out in time.
-    fn has_false_route(&self) -> bool {
-        let Context { clock, router, floor, .. } = &self.cx;
-        let is_overdue = |since| clock.now() >= since + Timer::LiveHeartbeat.period();
-        router.healed_at().is_some_and(is_overdue) && !floor.expects_answers(clock)
     }
 
     /// Passes queries on, the wallet's own among them.
     pub(crate) fn poll_relay(&mut self) {
-        let (has_false_route, cx) = (self.has_false_route(), &mut self.cx);
-        let routers = Routers { route: &mut cx.router, shortcut: &mut cx.shortcuts };
-        if !has_false_route && cx.relay.is_congested(&cx.clock, routers) {
-            cx.clock.note_crowd();
-        }
-        let routers = Routers { route: &mut cx.router, shortcut: &mut cx.shortcuts };
-        for Arrived { peer, label, hops_left, query } in cx.relay.poll(&cx.clock, self.node.role.network(), routers) {
+        let arrived = self.cx.transport.poll_relay(&mut self.cx.clock, self.node.role.network());
+        for Arrived { peer, label, hops_left, query } in arrived {
             self.offer_query(peer, label, hops_left, query);
             self.cx.clock.wake_after(Timer::NextSlice);
         }
-        let messages = self.cx.relay.take_messages();
+        let messages = self.cx.transport.relay.take_messages();
         self.cx.send_all(messages);
     }
 
@@ -108,41 +96,50 @@ impl<D: Disk> Device<D> {
             Message::Hello(hello) => self.hear_hello(peer, &hello),
             Message::Root(root) => self.node.role.hear_root(peer, root),
             Message::Route(route) => self.hear_route(peer, route),
-            Message::BrokenLink(link) => self.cx.router.hear_broken_link(&self.cx.clock, peer, link),
+            Message::BrokenLink(link) => self.cx.transport.router.hear_broken_link(&self.cx.clock, peer, link),
             Message::Shortcut(shortcut) => {
                 let shortcut =
                     shortcut.map(|it| Route { destination: it.destination.max(Destination::Certified), ..it });
-                self.cx.shortcuts.hear(&self.cx.clock, peer, shortcut);
+                self.cx.transport.shortcuts.hear(&self.cx.clock, peer, shortcut);
             }
             Message::Query { label, hops_left, query } => {
                 self.cancel_query(peer, label);
                 if let Some(query) = self.offer_query(peer, label, hops_left, query) {
-                    self.cx.relay.hear_query(peer, label, hops_left, query, bytes);
+                    self.cx.transport.relay.hear_query(peer, label, hops_left, query, bytes);
                 }
             }
             Message::Renewal(signer, renewal) => {
-                if self.cx.relay.hear_renewal(&self.cx.clock, self.node.role.network(), peer, signer, &renewal)
-                    && let Some(wallet) = self.node.role.asking_wallet()
+                if self.cx.transport.relay.hear_renewal(
+                    &self.cx.clock,
+                    self.node.role.network(),
+                    peer,
+                    signer,
+                    &renewal,
+                ) && let Some(wallet) = self.node.role.asking_wallet()
                 {
                     wallet.hear_renewal(&self.cx.clock, &renewal);
                 }
             }
             Message::Overloaded { millis } => {
-                let is_next_hop = [self.cx.router.next_hop(), self.cx.shortcuts.next_hop()].contains(&Some(peer));
+                let is_next_hop =
+                    [self.cx.transport.router.next_hop(), self.cx.transport.shortcuts.next_hop()].contains(&Some(peer));
                 // In a village that is cut off, a liar could otherwise keep its false route from ever being given up.
-                if is_next_hop && !self.has_false_route() && self.cx.relay.waits_for(peer) {
+                if is_next_hop
+                    && !self.cx.transport.has_false_route(&self.cx.clock)
+                    && self.cx.transport.relay.waits_for(peer)
+                {
                     self.cx.clock.inherit_overload(Duration::from_millis(millis.into()));
                 }
             }
             Message::Cancel(label) => self.cancel_query(peer, label),
-            Message::Closed(label) => self.cx.relay.hear_closed(peer, label),
+            Message::Closed(label) => self.cx.transport.relay.hear_closed(peer, label),
             Message::Report(label, report) => self.hear_report(peer, label, report),
-            Message::Distances(distances) => self.cx.floor.hear_distances(&self.cx.clock, peer, distances),
+            Message::Distances(distances) => self.cx.transport.floor.hear_distances(&self.cx.clock, peer, distances),
             Message::Heartbeat(heartbeat) => {
-                self.cx.floor.hear_heartbeat(&self.cx.clock, self.node.role.network(), peer, heartbeat);
+                self.cx.transport.floor.hear_heartbeat(&self.cx.clock, self.node.role.network(), peer, heartbeat);
             }
             Message::FloodedQuery(flooded) => {
-                let heard = self.cx.floor.hear_query(&self.cx.clock, self.node.role.network(), peer, flooded);
+                let heard = self.cx.transport.floor.hear_query(&self.cx.clock, self.node.role.network(), peer, flooded);
                 heard.map_err(|_| Offence::FloodedQuery)?;
             }
             Message::FloodedReport(key, report) => self.hear_flooded_report(peer, key, report),
@@ -157,7 +154,7 @@ impl<D: Disk> Device<D> {
             }
             Message::Circuit(id, cell) => {
                 let can_end = self.node.full().is_some_and(|full| full.is_serving()) && !self.is_owner_closed();
-                self.circuits.switch.hear(&self.cx.clock, &self.cx.router, peer, id, cell, can_end);
+                self.circuits.switch.hear(&self.cx.clock, &self.cx.transport.router, peer, id, cell, can_end);
                 self.take_circuit_events();
             }
             Message::Want(want) => {
@@ -187,7 +184,7 @@ impl<D: Disk> Device<D> {
             let best = &mut self.cx.neighbour(peer).head_exchange.best_route;
             *best = Some(best.map_or(route.destination, |best| best.min(route.destination)));
         }
-        self.cx.router.hear(&self.cx.clock, peer, route);
+        self.cx.transport.router.hear(&self.cx.clock, peer, route);
     }
 
     fn hear_hello(&mut self, peer: Peer, hello: &Hello) {
@@ -215,7 +212,7 @@ impl<D: Disk> Device<D> {
 
     fn cancel_query(&mut self, peer: Peer, label: u32) {
         self.node.role.cancel_query(peer, label);
-        self.cx.relay.hear_cancel(peer, label);
+        self.cx.transport.relay.hear_cancel(peer, label);
     }
 
     /// Follows the new ledger key that a report may bring.
@@ -230,7 +227,7 @@ impl<D: Disk> Device<D> {
     fn hear_report(&mut self, peer: Peer, label: u32, mut report: Box<Report>) {
         self.check_handover(&mut report);
         let is_for_head = self.wallet.hear_head_report(&mut self.node, &mut self.cx, peer, &report);
-        let head_query = self.cx.relay.head_query(label);
+        let head_query = self.cx.transport.relay.head_query(label);
         let Some(report) = self.wallet.correct_head_report(&mut self.node, &mut self.cx, peer, head_query, report)
         else {
             return;
@@ -240,15 +237,16 @@ impl<D: Disk> Device<D> {
         if let Some(wallet) = self.node.role.asking_wallet() {
             wallet.overhear_report(&cx.clock, &report);
         }
-        let routers = Routers { route: &mut cx.router, shortcut: &mut cx.shortcuts };
-        let answer = cx.relay.hear_report(&cx.clock, self.node.role.network(), routers, (peer, label), report, minute);
+        let routers = Routers { route: &mut cx.transport.router, shortcut: &mut cx.transport.shortcuts };
+        let answer =
+            cx.transport.relay.hear_report(&cx.clock, self.node.role.network(), routers, (peer, label), report, minute);
         if let (Some(answer), Some(account)) = (&answer, &mut self.wallet.account) {
             _ = account.owner.look_for_signature(&*self.node.role.view(), &answer.report.evidence);
         }
         let Some(wallet) = self.node.role.asking_wallet() else { return };
         let Some(answer) = answer.filter(|_| !is_for_head) else { return self.take_received(Received::default()) };
         let signed = answer.report.signed.clone();
-        let received = wallet.hear_report(&cx.clock, (peer, cx.address_of(peer)), answer);
+        let received = wallet.hear_answer(&cx.clock, Via::Route(peer), cx.address_of(peer), answer);
         self.take_received(received);
         self.wallet.route_settled_blocks(&mut self.node, &mut self.cx, &signed);
     }

@@ -186,7 +186,7 @@ impl<D: Disk> Device<D> {
         };
         for (peer, unchecked) in passed {
             self.add_neighbour(peer, unchecked.key);
-            self.cx.floor.note_announced(peer, Distances::AT_LEDGER);
+            self.cx.transport.floor.note_announced(peer, Distances::AT_LEDGER);
             for (link, bytes) in unchecked.kept {
                 self.receive(link, &bytes, self.cx.clock.now());
             }

@@ -24,12 +24,12 @@ impl<D: Disk> Device<D> {
     fn is_relayed(&self, message: &Light) -> bool {
         match message {
             Light::Circuit(_, Cell::Data(_) | Cell::Credit(..)) | Light::Query { .. } | Light::Cancel(_) => true,
-            Light::Closed(label) => self.cx.relay.is_only_relayed(*label),
+            Light::Closed(label) => self.cx.transport.relay.is_only_relayed(*label),
             Light::Report(label, report) => {
                 let owner = self.cx.identity.address();
                 let names_owner = report.signed.confirmation.head.is_some_and(|head| head.account == owner);
                 let has_other_key = report.handover.as_deref() != self.node.role.network().handover();
-                !names_owner && !has_other_key && self.cx.relay.is_only_relayed(*label)
+                !names_owner && !has_other_key && self.cx.transport.relay.is_only_relayed(*label)
             }
             _ => false,
         }
@@ -50,6 +50,6 @@ impl<D: Disk> Device<D> {
 
     /// What relaying can change that the owner's own queries depend on.
     fn relay_state(&self) -> (u64, u64, Duration) {
-        (self.cx.router.revision(), self.cx.shortcuts.revision(), self.cx.clock.overloaded_until())
+        (self.cx.transport.router.revision(), self.cx.transport.shortcuts.revision(), self.cx.clock.overloaded_until())
     }
 }

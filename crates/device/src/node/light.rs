@@ -338,24 +338,22 @@ impl<D: Disk> Role<D> for Light<D> {
     }
 
     fn catch_up(&mut self, cx: &mut Context<D>) {
-        self.wallet.follow_route(&cx.clock, &cx.router, &cx.shortcuts, &cx.floor);
+        self.wallet.follow(&cx.clock, &cx.transport);
         self.wallet.set_village_starting(cx.start_up.is_village_starting(&cx.clock));
         self.wallet.drop_needless_errands(&cx.exchange);
     }
 
     fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
         let was_restored = self.is_caught_up();
-        self.wallet.ask(&cx.clock, &cx.router, &mut cx.relay, &mut cx.exchange);
-        self.wallet.flood(&cx.clock, &mut cx.floor);
-        self.wallet.set_flooded_errands(cx.floor.lost_chain_errands());
+        self.wallet.ask(&cx.clock, &mut cx.transport, &mut cx.exchange);
         if !was_restored && self.is_caught_up() && cx.failure.is_none() {
             // After a power cut there may be no certified node in reach to restore it again.
             self.keep_now(cx);
         }
-        let messages = self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange);
+        let messages = self.wallet.spread(&cx.clock, &cx.transport.router, &mut cx.exchange);
         cx.send_all(messages);
         if let Some(relay) = &mut self.bundle_relay {
-            relay.sessions.set_far_readers(|origin| cx.floor.is_starved(&cx.clock, *origin));
+            relay.sessions.set_far_readers(|origin| cx.transport.floor.is_starved(&cx.clock, *origin));
             relay.work(cx, |sessions, cx| sessions.poll_carrier(cx));
         }
         if cx.failure.is_none() {
@@ -390,7 +388,7 @@ impl<D: Disk> Role<D> for Light<D> {
             self.wallet.note_enrolled(payee);
             return false;
         }
-        self.wallet.look_up_payee(&cx.clock, &cx.router, payee);
+        self.wallet.look_up_payee(&cx.clock, &cx.transport.router, payee);
         true
     }
 

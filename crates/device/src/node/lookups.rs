@@ -21,7 +21,7 @@ impl<D: Disk> Node<D> {
     /// Whether the ledger is known to have got further, and the device has long been unable to hear how.
     pub fn is_balance_stale(&self, cx: &Context<D>) -> bool {
         match self.role.wallet() {
-            Some(wallet) => wallet.is_balance_stale(cx.clock.now(), &cx.floor),
+            Some(wallet) => wallet.is_balance_stale(cx.clock.now(), &cx.transport.floor),
             None => self.is_behind(),
         }
     }

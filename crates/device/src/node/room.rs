@@ -52,8 +52,8 @@ impl<D: Disk> Node<D> {
     /// A light payee's silence stops no payment. Any other's answer is awaited for as long as its link lasts, since a slow
     /// no looks like silence, and a payee can hold up only payments to itself.
     pub(crate) fn check_room(&self, cx: &mut Context<D>, order: &Order) -> Result<(), Refusal> {
-        let route = cx.router.route();
-        if cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
+        let route = cx.transport.router.route();
+        if cx.transport.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
             return Ok(());
         }
         let has_leaves = self.role.wallet().is_some_and(|wallet| wallet.held().last_root() > 0);

@@ -28,12 +28,12 @@ impl<D: Disk> Wallet<D> {
     pub(crate) fn prepare_advice(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         self.log_lost_sales(node, cx);
         let Some(account) = &mut self.account else { return };
-        let claimed = match cx.best_node_in_reach() {
+        let claimed = match cx.transport.best_node_in_reach() {
             Some(Destination::Ledger) => Nearby::Ledger,
             Some(Destination::Certified) => Nearby::Kiosk,
             _ => Nearby::Nobody,
         };
-        let reach = Reach { claimed, hears_ledger: cx.floor.hears_ledger() };
+        let reach = Reach { claimed, hears_ledger: cx.transport.floor.hears_ledger() };
         for send in account.owner.follow_reach(&cx.clock, reach) {
             if let Some(wallet) = node.role.wallet_mut() {
                 wallet.check_again(&cx.clock, send);

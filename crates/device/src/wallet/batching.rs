@@ -59,8 +59,8 @@ impl<D: Disk> Wallet<D> {
 
     /// The day is offered only while the ledger is out of reach.
     pub(crate) fn update_offered_day(&mut self, cx: &Context<D>) {
-        let destination = cx.router.route().map(|route| route.destination);
-        let is_cut_off = ![destination, cx.best_node_in_reach()].contains(&Some(Destination::Ledger));
+        let destination = cx.transport.router.route().map(|route| route.destination);
+        let is_cut_off = ![destination, cx.transport.best_node_in_reach()].contains(&Some(Destination::Ledger));
         let day = self.calendar.day_after(cx.config.offer_day_after, cx.clock.now());
         let Some(account) = &mut self.account else { return };
         account.owner.offer_day(if is_cut_off { day } else { None });

@@ -27,7 +27,7 @@ impl<D: Disk> Wallet<D> {
 
     /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
     pub fn checkpoint_if_cut_off(&self, node: &Node<D>, cx: &Context<D>) -> Option<u64> {
-        if cx.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
+        if cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
             return None;
         }
         Some(node.lattice_if_full()?.last_checkpoint().0)

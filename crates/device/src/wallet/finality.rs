@@ -361,6 +361,6 @@ fn highest_offered<D: Disk>(node: &Node<D>, cx: &Context<D>, full: &Full<D>, ear
         return 0;
     }
     let tips = cx.neighbours.keys().filter_map(|peer| full.gossip.tip(*peer));
-    let on_route = if cx.router.next_hop().is_some() { earlier.claimed_root } else { 0 };
+    let on_route = if cx.transport.router.next_hop().is_some() { earlier.claimed_root } else { 0 };
     tips.fold(on_route, u64::max)
 }

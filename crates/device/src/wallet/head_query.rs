@@ -133,15 +133,15 @@ impl<D: Disk> Wallet<D> {
         if account.owner.has_signed() {
             return;
         }
-        let shortcut = cx.shortcuts.next_hop().and(cx.shortcuts.route());
+        let shortcut = cx.transport.shortcuts.next_hop().and(cx.transport.shortcuts.route());
         let has_kiosk = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
-        if queries.shortcut.review(&cx.clock, has_kiosk, cx.relay.has_head_query()) {
+        if queries.shortcut.review(&cx.clock, has_kiosk, cx.transport.relay.has_head_query()) {
             queries.answered_by = Some(Destination::Certified);
         }
-        let Some(towards) = cx.router.route().map(|route| route.destination) else { return };
+        let Some(towards) = cx.transport.router.route().map(|route| route.destination) else { return };
         let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
-        let is_wanted = queries.lacks_answer_from(towards) || !cx.relay.has_head_query() || lacks_signature;
-        if cx.router.next_hop().is_none() || !is_wanted {
+        let is_wanted = queries.lacks_answer_from(towards) || !cx.transport.relay.has_head_query() || lacks_signature;
+        if cx.transport.router.next_hop().is_none() || !is_wanted {
             return;
         }
         // The nearest node is about to give her a later block, and she would then ask a second time.
@@ -163,7 +163,7 @@ impl<D: Disk> Wallet<D> {
             }
             // The relay finds a way for an open query, whatever happens to the route meanwhile. But a node may have kept the
             // answer back for a block that she has got since.
-            let pause = if !cx.relay.is_asking_for_head() {
+            let pause = if !cx.transport.relay.is_asking_for_head() {
                 Timer::StaleQuery
             } else if last.held == held {
                 Timer::LostQuery
@@ -171,7 +171,7 @@ impl<D: Disk> Wallet<D> {
                 Timer::QueryAgain
             };
             let is_due = match pause {
-                Timer::LostQuery => cx.router.is_query_lost(&cx.clock, last.at, last.losses),
+                Timer::LostQuery => cx.transport.router.is_query_lost(&cx.clock, last.at, last.losses),
                 _ => cx.clock.reached(last.at + pause.backoff(Timer::IdleQuery, repeats.saturating_sub(1))),
             };
             if !is_due {
@@ -191,7 +191,7 @@ impl<D: Disk> Wallet<D> {
         queries.recent.truncate(RECENT_QUERIES);
         queries.last = Some(Sent { at: cx.clock.now(), held, towards, way, digest, repeats, losses });
         queries.shortcut.note_asked(&cx.clock, way);
-        cx.relay.ask_for_head(&cx.clock, network, query);
+        cx.transport.relay.ask_for_head(&cx.clock, network, query);
     }
 
     /// Floods a query, if a better node than any that has answered has long been in reach. An owner who must go by what light
@@ -202,10 +202,10 @@ impl<D: Disk> Wallet<D> {
         if account.owner.has_signed() || queries.early_answer.is_some() {
             return;
         }
-        let lacks_answer = cx.floor.better_node().is_some_and(|best| queries.lacks_answer_from(best));
+        let lacks_answer = cx.transport.floor.better_node().is_some_and(|best| queries.lacks_answer_from(best));
         // Another process of the ledger, or a certified node off her route, may have the signature that her route lacks.
         let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
-        let has_better_node = lacks_answer || lacks_signature && cx.floor.better_node().is_some();
+        let has_better_node = lacks_answer || lacks_signature && cx.transport.floor.better_node().is_some();
         let is_for_lost_chain = account.is_gathering && queries.lacks_answer_from(Destination::Certified);
         if !has_better_node && !is_for_lost_chain {
             (queries.silent_since, queries.flood_due_at) = (None, None);
@@ -225,7 +225,7 @@ impl<D: Disk> Wallet<D> {
         let is_lost = |last: Flooded| cx.clock.reached(last.at + pause.backoff(Timer::LongestFlood, last.repeats));
         let is_first_for_lost_chain = is_for_lost_chain && queries.lost_chain_flooded_at.is_none();
         let is_due = is_first_for_lost_chain || queries.flooded.is_none_or(is_lost);
-        if !is_due || !cx.floor.may_flood(&cx.clock, Purpose::Head) {
+        if !is_due || !cx.transport.floor.may_flood(&cx.clock, Purpose::Head) {
             return;
         }
         let network = node.role.network();
@@ -242,7 +242,7 @@ impl<D: Disk> Wallet<D> {
         let (digest, at) = (query.digest(network), cx.clock.now());
         queries.flooded = Some(Flooded { digest, at, repeats });
         queries.first_seqs.clear();
-        cx.floor.flood(&cx.clock, network, query);
+        cx.transport.floor.flood(&cx.clock, network, query);
     }
 
     fn count_early_answer(&mut self, node: &Node<D>, cx: &Context<D>) {
@@ -334,7 +334,7 @@ impl<D: Disk> Wallet<D> {
         let Some(account) = self.account.as_ref().filter(|account| !account.owner.has_signed()) else {
             return Hearsay::default();
         };
-        let (queries, router) = (&account.head_queries, &cx.router);
+        let (queries, router) = (&account.head_queries, &cx.transport.router);
         // A relay withdraws a route on which answers are slow, and a time-out is no answer. So a claim stands while its link does.
         let mut claimed = cx.best_claimed_route();
         // A neighbour may be echoing the route that ends at this node.
@@ -346,11 +346,11 @@ impl<D: Disk> Wallet<D> {
         if cx.neighbours.values().any(|it| it.address == ledger && !it.head_exchange.has_answered()) {
             claimed = Some(Destination::Ledger);
         }
-        let claimed = claimed.into_iter().chain(cx.floor.better_node()).min();
+        let claimed = claimed.into_iter().chain(cx.transport.floor.better_node()).min();
         let lacks_claimed_head = queries.claimed.is_some_and(|head| !node.role.view().holds(&head));
         let is_merging = node.full().is_some_and(|full| full.is_in_backlog());
         let is_on_detour = router.healed_at().is_some() && queries.shortcut.is_detour(&cx.clock);
-        let awaits_ledger = cx.floor.hears_ledger() || is_on_detour;
+        let awaits_ledger = cx.transport.floor.hears_ledger() || is_on_detour;
         Hearsay {
             has_unanswered_route: claimed.is_some_and(|claimed| queries.lacks_answer_from(claimed)),
             is_catching_up: is_merging || cx.is_opening_circuit || lacks_claimed_head,

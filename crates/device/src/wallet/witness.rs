@@ -14,7 +14,7 @@ impl<D: Disk> Wallet<D> {
         let Some(account) = &mut self.account else { return };
         let mut requests = std::mem::take(&mut account.unsent);
         requests.retain(|request| cx.neighbours.contains_key(&request.peer));
-        requests.extend(account.owner.seek_witnesses(&cx.clock, &*node.role.view(), cx.router.next_hop()));
+        requests.extend(account.owner.seek_witnesses(&cx.clock, &*node.role.view(), cx.transport.router.next_hop()));
         for request in requests {
             match node.role.evidence_for_witness(cx, &request) {
                 Some(evidence) => {

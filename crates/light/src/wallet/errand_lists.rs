@@ -289,7 +289,7 @@ impl LightWallet {
     }
 
     /// Takes the errands that the floor has brought, in place of the last.
-    pub fn set_flooded_errands(&mut self, errands: Vec<(Peer, Errand)>) {
+    pub(super) fn set_flooded_errands(&mut self, errands: Vec<(Peer, Errand)>) {
         self.errand_lists.has_news |= self.errand_lists.flooded != errands;
         self.errand_lists.flooded = errands;
     }

@@ -111,8 +111,8 @@ impl Flooding {
 }
 
 impl LightWallet {
-    /// Gives the floor the queries on which the route has been silent. Call it after [`LightWallet::ask`].
-    pub fn flood(&mut self, clock: &Clock, floor: &mut Floor) {
+    /// Gives the floor the queries on which the route has been silent. Call it after [`LightWallet::ask_along_routes`].
+    pub(super) fn flood(&mut self, clock: &Clock, floor: &mut Floor) {
         self.flood_if_silent(clock, floor);
         self.flood_checks_if_silent(clock, floor);
     }

@@ -107,7 +107,7 @@ impl<D: Disk> Device<D> {
         self.take_circuit_events();
         if self.node.full().is_none() {
             let (Circuits { splicer, switch, .. }, cx) = (&mut self.circuits, &self.cx);
-            return splicer.poll(&cx.clock, &cx.router, switch, |peer| !cx.is_light(peer));
+            return splicer.poll(&cx.clock, &cx.transport.router, switch, |peer| !cx.is_light(peer));
         }
         for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);

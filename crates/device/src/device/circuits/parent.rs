@@ -84,9 +84,9 @@ impl<D: Disk> Device<D> {
 
     /// The first link of its route, if that is to a light wallet.
     pub(crate) fn light_next_hop(&self) -> Option<Peer> {
-        let next_hop = self.cx.router.next_hop()?;
+        let next_hop = self.cx.transport.router.next_hop()?;
         // The router chooses again only at the next flush, so this link may just have gone down.
-        self.cx.router.heard(next_hop)?;
+        self.cx.transport.router.heard(next_hop)?;
         if self.cx.is_light(next_hop) { Some(next_hop) } else { None }
     }
 
@@ -130,7 +130,7 @@ impl<D: Disk> Device<D> {
             return;
         }
         // Failures on one route say little of another.
-        let (clock, route) = (&self.cx.clock, self.cx.router.route());
+        let (clock, route) = (&self.cx.clock, self.cx.transport.router.route());
         let has_new_route = reaches_ledger && parent.tried.as_ref() != route;
         let is_due = has_new_route && clock.expired(Timer::RouteMemory, parent.attempts.last_at);
         if !is_due && !clock.reached(parent.attempts.next_at) {
@@ -173,7 +173,7 @@ impl<D: Disk> Device<D> {
         } else if self.light_next_hop().is_some() {
             self.upward_circuits().next()
         } else {
-            self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer))
+            self.cx.transport.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer))
         }
     }
 }

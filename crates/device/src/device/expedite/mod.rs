@@ -94,7 +94,7 @@ impl<D: Disk> Device<D> {
             self.node.late_blocks.lose_route();
         }
         // The nearest neighbour keeps changing then, and all would be sent again to each.
-        if gateway.is_none() && self.cx.floor.is_losing_ledger(&self.cx.clock) {
+        if gateway.is_none() && self.cx.transport.floor.is_losing_ledger(&self.cx.clock) {
             return;
         }
         for queue in [&mut self.expediter.heads, &mut self.expediter.chains] {
@@ -163,8 +163,8 @@ impl<D: Disk> Device<D> {
     /// Relays give up a route that is congested for long, and its urgent lane may work all the same.
     fn hop_to_ledger(&self) -> Option<Peer> {
         match self.route() {
-            Some(route) if route.destination == Destination::Ledger => self.cx.router.next_hop(),
-            _ => self.cx.floor.nearest_to_ledger(),
+            Some(route) if route.destination == Destination::Ledger => self.cx.transport.router.next_hop(),
+            _ => self.cx.transport.floor.nearest_to_ledger(),
         }
     }
 }

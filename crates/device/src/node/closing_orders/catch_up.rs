@@ -145,7 +145,7 @@ impl<D: Disk> Node<D> {
             return;
         }
         catch_up.unanswered.insert(peer, question);
-        if let (Some(next), Some(links_left)) = (cx.router.next_hop_for(peer), links_left.checked_sub(1)) {
+        if let (Some(next), Some(links_left)) = (cx.transport.router.next_hop_for(peer), links_left.checked_sub(1)) {
             cx.send(next, Message::Closing(ClosingMessage::Ask { question, links_left }));
         }
     }
@@ -190,8 +190,8 @@ impl<D: Disk> Node<D> {
 }
 
 fn next_hop<D>(cx: &Context<D>) -> Option<Peer> {
-    let leads_to_ledger = cx.router.route().is_some_and(|route| route.destination == Destination::Ledger);
-    if leads_to_ledger { cx.router.next_hop() } else { None }
+    let leads_to_ledger = cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger);
+    if leads_to_ledger { cx.transport.router.next_hop() } else { None }
 }
 
 /// Says whether there was room.

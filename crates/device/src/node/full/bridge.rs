@@ -39,15 +39,15 @@ impl Bridge {
 impl<D: Disk> Full<D> {
     /// Sets the ration, and decides whether wallets are told of a backlog.
     pub(super) fn review_bridge(&mut self, cx: &mut Context<D>) {
-        let route = cx.router.route().filter(|route| route.destination == Destination::Ledger);
-        let Some((route, next_hop)) = route.zip(cx.router.next_hop()) else {
+        let route = cx.transport.router.route().filter(|route| route.destination == Destination::Ledger);
+        let Some((route, next_hop)) = route.zip(cx.transport.router.next_hop()) else {
             self.bridge.crossing_at = None;
-            return cx.relay.set_ration(None);
+            return cx.transport.relay.set_ration(None);
         };
         if route.gateway() == route.path.last().copied() {
             self.bridge.crossing_at = None;
-            let is_lagging = self.is_certified() && !cx.router.answers();
-            return cx.relay.set_ration(if is_lagging { Some(Ration::Uplink(UPLINK_RATE)) } else { None });
+            let is_lagging = self.is_certified() && !cx.transport.router.answers();
+            return cx.transport.relay.set_ration(if is_lagging { Some(Ration::Uplink(UPLINK_RATE)) } else { None });
         }
 
         let is_crossing = self.is_bundle_crossing(cx, next_hop);
@@ -60,7 +60,7 @@ impl<D: Disk> Full<D> {
             self.bridge.crossing_at = None;
         }
         let ration = if is_crossing { Some(Ration::Bridge(self.tenth_of_bridge(cx))) } else { None };
-        cx.relay.set_ration(ration);
+        cx.transport.relay.set_ration(ration);
     }
 
     /// It counts from the reconciliation on, whose messages would otherwise wait behind the queries.

@@ -140,15 +140,16 @@ impl<D: Disk> Full<D> {
         let (clock, counted) = (&cx.clock, self.lattice.last_checkpoint().0);
         let signed = self.roots.newest().map_or(0, |root| root.number);
         let is_merging = self.is_merging(cx) || self.sessions.awaits_described_answer();
-        let is_offered = cx.best_node_in_reach() == Some(Destination::Ledger) || self.peers_ahead(cx).next().is_some();
+        let is_offered =
+            cx.transport.best_node_in_reach() == Some(Destination::Ledger) || self.peers_ahead(cx).next().is_some();
         // The gateway may only be restarting, or another road may be about to take over.
-        let is_offered = is_offered || signed > counted && cx.router.reach(clock).is_changing;
+        let is_offered = is_offered || signed > counted && cx.transport.router.reach(clock).is_changing;
         let is_described = is_merging && self.is_backlog_described(cx);
         let watch = &mut self.lag_watch;
         let has_bundle = std::mem::take(&mut watch.has_bundle);
         let has_newest_checkpoint = counted > watch.counted && counted >= signed;
         watch.follow(clock, counted, signed);
-        let is_connected = cx.best_node_in_reach() == Some(Destination::Ledger);
+        let is_connected = cx.transport.best_node_in_reach() == Some(Destination::Ledger);
         watch.connected_at = if is_connected { watch.connected_at.or(Some(clock.now())) } else { None };
         watch.lag.set_cut_off(watch.connected_at.is_none_or(|at| !clock.expired(Timer::LongestCheck, at)));
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
@@ -218,11 +219,11 @@ impl<D: Disk> Full<D> {
     /// description must not end the wait for another's backlog.
     fn is_backlog_described(&self, cx: &Context<D>) -> bool {
         let has_described = |peer| self.sessions.has_described(&cx.address_of(peer));
-        let is_ledger_in_reach = cx.best_node_in_reach() == Some(Destination::Ledger);
+        let is_ledger_in_reach = cx.transport.best_node_in_reach() == Some(Destination::Ledger);
         self.lag_watch.disputes.spent < Timer::ClaimedCheckpoints.period()
             && self.sessions.are_bundles_described()
             && self.peers_ahead(cx).all(has_described)
-            && (!is_ledger_in_reach || cx.router.next_hop().is_some_and(has_described))
+            && (!is_ledger_in_reach || cx.transport.router.next_hop().is_some_and(has_described))
     }
 }
 

@@ -198,7 +198,7 @@ impl Serving {
 
 /// Whether queries end here although the route goes on to the ledger.
 fn is_gateway<D: Disk>(cx: &Context<D>) -> bool {
-    cx.router.answers() && cx.router.next_hop().is_some()
+    cx.transport.router.answers() && cx.transport.router.next_hop().is_some()
 }
 
 fn provable_head(lattice: &Lattice<impl BlockStore>, address: &Address) -> Option<BlockId> {
@@ -244,7 +244,8 @@ impl<D: Disk> Full<D> {
             Some(Destination::Full)
         };
         let ledger = self.lattice.network().ledger();
-        let uplink = cx.neighbours.iter().find(|(peer, it)| it.key == *ledger && cx.router.next_hop() == Some(**peer));
+        let uplink =
+            cx.neighbours.iter().find(|(peer, it)| it.key == *ledger && cx.transport.router.next_hop() == Some(**peer));
         let uplink = uplink.map(|(peer, _)| *peer);
         self.age.count(&cx.clock, self.lattice.last_checkpoint().0);
         let is_fresh = self.age.fresh_through(&cx.clock) == uplink;
@@ -257,11 +258,11 @@ impl<D: Disk> Full<D> {
     /// What it offers as the end of shortcuts. When a road heals, it takes some seconds to become fresh. It holds its wallets'
     /// watches meanwhile, or they would fill the road that its backlog needs. If that lasts, it passes them on.
     pub fn review_shortcut(&mut self, cx: &mut Context<D>) -> Ability {
-        let route = cx.router.route().filter(|route| route.destination == Destination::Ledger);
+        let route = cx.transport.router.route().filter(|route| route.destination == Destination::Ledger);
         let is_kiosk = self.is_serving() && self.ledger.is_none() && route.is_none_or(|route| route.links() > 1);
         let is_fresh = route.is_some() && is_kiosk && self.is_fresh(cx);
         let (has_stamp, now) = (self.has_needed_stamp(cx), cx.clock.now());
-        let (healed_at, stale_since) = (cx.router.healed_at(), &mut self.serving.stale_since);
+        let (healed_at, stale_since) = (cx.transport.router.healed_at(), &mut self.serving.stale_since);
         *stale_since = if is_fresh { None } else { stale_since.or(Some(now)) };
         // A stamp that is overdue has had its time already.
         let may_lag = has_stamp && stale_since.is_none_or(|since| !cx.clock.expired(Timer::SettlementStall, since));
@@ -340,15 +341,19 @@ impl<D: Disk> Full<D> {
     pub(super) fn answers(&mut self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
         if query.way == Way::Shortcut {
-            return cx.shortcuts.ends_here(peer, query) || query.is_payee_query() && destination.is_trusted();
+            return cx.transport.shortcuts.ends_here(peer, query) || query.is_payee_query() && destination.is_trusted();
         }
-        if query.question.is_head_query() && cx.router.answers() && cx.router.next_hop_for(peer).is_some() {
+        if query.question.is_head_query()
+            && cx.transport.router.answers()
+            && cx.transport.router.next_hop_for(peer).is_some()
+        {
             return !self.serving.passed_head_queries.take(cx.clock.now(), query.question.is_for_signature());
         }
         // The node has given its word on the shortcut, and the check has come this way for the gateway's.
         let has_given_word = self.serving.is_shortcut && (self.is_fresh(cx) || self.bridge.has_backlog());
         let is_for_gateway = has_given_word && !query.question.blocks().is_empty();
-        cx.router.ends_here(peer, query) || query.question.is_check() && destination.is_trusted() && !is_for_gateway
+        cx.transport.router.ends_here(peer, query)
+            || query.question.is_check() && destination.is_trusted() && !is_for_gateway
     }
 }
 
@@ -376,8 +381,8 @@ impl<D: Disk> Full<D> {
         let is_gateway = is_gateway(cx);
         let (passed, now) = (&mut self.serving.passed_head_queries, cx.clock.now());
         let accepts = |purpose| purpose != Purpose::Head || !is_gateway || !passed.take(now, false);
-        for (key, query) in cx.floor.take_to_answer(&cx.clock, accepts) {
-            self.serving.forget_flooded(&cx.floor);
+        for (key, query) in cx.transport.floor.take_to_answer(&cx.clock, accepts) {
+            self.serving.forget_flooded(&cx.transport.floor);
             let arrival = self.serving.arrival_of_flooded(key, key.purpose == Purpose::Head);
             self.accept_query(cx, arrival, query);
         }
@@ -387,7 +392,7 @@ impl<D: Disk> Full<D> {
     /// So a node that passes a query on keeps its blocks, unless the route ends at a certified node. So does one that holds it.
     pub(super) fn note_passing_query(&mut self, cx: &Context<D>, peer: Peer, query: &Query) {
         let is_held = query.way == Way::Shortcut && self.serving.is_shortcut;
-        if is_held || cx.router.route().is_none_or(|route| !route.destination.is_trusted()) {
+        if is_held || cx.transport.router.route().is_none_or(|route| !route.destination.is_trusted()) {
             self.take_blocks_of(cx, peer, query, query.digest(self.lattice.network()));
         }
     }
@@ -490,10 +495,10 @@ impl<D: Disk> Full<D> {
 
     /// Says all that is due to light wallets. While the state tree moves, which takes milliseconds, they wait.
     pub(super) fn serve(&mut self, cx: &mut Context<D>) {
-        if self.serving.was_answering && !cx.router.answers() {
+        if self.serving.was_answering && !cx.transport.router.answers() {
             self.close_queries(cx, Way::Route);
         }
-        self.serving.was_answering = cx.router.answers();
+        self.serving.was_answering = cx.transport.router.answers();
         self.accept_flooded_queries(cx);
         self.push_to_payees(cx);
         if self.roots.is_busy(&self.lattice) {
@@ -535,7 +540,7 @@ impl<D: Disk> Full<D> {
 
     fn report(&mut self, cx: &mut Context<D>) {
         let Some(own) = self.serving.destination else { return };
-        let route = cx.router.route().filter(|_| cx.router.answers());
+        let route = cx.transport.router.route().filter(|_| cx.transport.router.answers());
         let node = Answerer {
             lattice: &self.lattice,
             prover: self.roots.prover(&self.lattice),
@@ -549,7 +554,7 @@ impl<D: Disk> Full<D> {
         };
         let reports = self.serving.server.poll(&cx.clock, &node);
         for (peer, report) in reports {
-            cx.promises.extend(self.serving.address(&cx.clock, &cx.floor, peer, report));
+            cx.promises.extend(self.serving.address(&cx.clock, &cx.transport.floor, peer, report));
         }
     }
 

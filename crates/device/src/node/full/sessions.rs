@@ -191,7 +191,7 @@ impl<D: Disk> Full<D> {
     pub(super) fn health(&self, cx: &Context<D>) -> Health {
         let is_fed = self.feed.is_flowing(&cx.clock);
         let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| peer.is_circuit());
-        let reaches_ledger = cx.router.route().is_some_and(|route| route.destination == Destination::Ledger);
+        let reaches_ledger = cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger);
         let has_counted_lately = || self.counted.1.is_some_and(|at| !cx.clock.expired(Timer::NoProgress, at));
         Health {
             caught_up: self.lattice.store().is_caught_up(),

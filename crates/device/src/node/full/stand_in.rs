@@ -684,6 +684,6 @@ impl<D: Disk> Node<D> {
 
 /// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
 fn can_ask_for_more<D>(cx: &Context<D>, is_level: bool) -> bool {
-    let best = cx.best_node_in_reach();
+    let best = cx.transport.best_node_in_reach();
     best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !is_level)
 }

@@ -82,7 +82,7 @@ impl<D: Disk> Full<D> {
         if self.starvation.flooded.is_none_or(is_lost)
             && !self.is_in_backlog()
             && !self.roots.is_busy(&self.lattice)
-            && cx.floor.may_flood(&cx.clock, Purpose::Watch)
+            && cx.transport.floor.may_flood(&cx.clock, Purpose::Watch)
         {
             self.flood_own_blocks(cx);
         }
@@ -95,7 +95,7 @@ impl<D: Disk> Full<D> {
             lattice.provisional() as usize > lattice.waiting().len() || newest_root > lattice.last_checkpoint().0;
         (has_need || !lattice.store().is_caught_up())
             && !cx.storage_full
-            && cx.floor.better_node() == Some(Destination::Ledger)
+            && cx.transport.floor.better_node() == Some(Destination::Ledger)
             && cx.neighbours.values().any(|neighbour| neighbour.is_light)
             && cx.neighbours.values().all(|neighbour| neighbour.key != *ledger)
     }
@@ -113,7 +113,7 @@ impl<D: Disk> Full<D> {
         let query = Query::sign(network, &cx.identity.key, question, builder.finish_message().for_full_node());
         let repeats = self.starvation.flooded.map_or(0, |last| last.repeats + 1);
         self.starvation.flooded = Some(Flooded { digest: query.digest(network), at: cx.clock.now(), repeats });
-        cx.floor.flood(&cx.clock, network, query);
+        cx.transport.floor.flood(&cx.clock, network, query);
     }
 
     /// Takes a trusted node's answer to a flooded query. The ledger packs no carried bundles.

@@ -105,7 +105,7 @@ impl<D: Disk> Node<D> {
     fn forward_look_up(&mut self, cx: &mut Context<D>, asker: Option<Peer>, account: Address) {
         // Only the first wallet asks all its neighbours, so that a stranger's key cannot start a flood.
         let peers = match asker {
-            Some(_) => Vec::from_iter(cx.router.next_hop()),
+            Some(_) => Vec::from_iter(cx.transport.router.next_hop()),
             None => Vec::from_iter(cx.neighbours.keys().copied()),
         };
         if peers.is_empty() || self.full().is_some() {
