@@ -433,3 +433,18 @@ fn a_phone_that_meets_only_the_kiosk_takes_the_valleys_payments_out_in_one_trip(
     }
     assert!(mesh[LEDGER].lattice().find(&last).is_some(), "the valley's payments stayed behind");
 }
+
+#[test]
+fn a_file_brings_the_agencys_notice_and_an_older_file_does_not_undo_it() {
+    let mut mesh = valley();
+    let files = [1, 2].map(|serial| {
+        let notice = crate::notice::signed(&mesh, serial, None);
+        mesh[GATEWAY].take_notice(notice);
+        write(&mut mesh, GATEWAY, &[])
+    });
+    for file in files.iter().rev() {
+        read(&mut mesh, KIOSK, file).unwrap();
+        mesh.wait(1);
+        assert_eq!(mesh[STALL].notice(), mesh[GATEWAY].notice());
+    }
+}

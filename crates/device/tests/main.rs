@@ -13,6 +13,7 @@ mod light;
 mod light_beliefs;
 mod merge;
 mod notes;
+mod notice;
 mod own_chain;
 mod rig;
 mod roots;

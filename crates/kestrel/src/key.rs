@@ -174,13 +174,18 @@ fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
     let role = match answer {
         EnrolmentText::Key(_) | EnrolmentText::Voucher(_) | EnrolmentText::ShortVoucher(..) => "enrolled",
+        EnrolmentText::WithNotice(..) => "enrolled, and has the agency's notice",
         EnrolmentText::Certificate(_) => "a registrar",
         EnrolmentText::NodeCertificate(_) => "a certified node from its next start",
         EnrolmentText::Kiosk(..) => "a registrar and a certified node from its next start",
     };
+    let notice = answer.notice().cloned();
     let (enrolment, certificate) = kestrel_phone::check_answer(&network, &file.public, answer, |certificate| {
         anyhow::Ok(network.enrol(&args.unlock(&file)?.key, Some(certificate), file.public))
     })?;
+    if let Some(notice) = notice {
+        files::store_notice(&args.key, &network, &notice)?;
+    }
     file.enrolment = enrolment.or(file.enrolment);
     file.node_certificate = certificate.or(file.node_certificate);
     unused_key::rewrite(&args.key, &file)?;

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use kestrel_device::notice::SignedNotice;
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey};
 use kestrel_phone::atomic_file::create;
 pub use kestrel_phone::atomic_file::replace;
@@ -224,4 +225,15 @@ pub(crate) fn beside_key(key_file: &Path, suffix: &str) -> Result<PathBuf, BadFi
     let mut name = at(key_file, || key_file.canonicalize())?.into_os_string();
     name.push(suffix);
     Ok(name.into())
+}
+
+/// `KEY.notice`, the copy of the agency's notice that outlasts a lost data folder.
+pub(crate) fn notice_copy(key_file: &Path) -> Result<PathBuf, BadFile> {
+    beside_key(key_file, ".notice")
+}
+
+/// Keeps the notice that has come with this key's voucher, for the node's next start.
+pub fn store_notice(key_file: &Path, network: &Network, notice: &SignedNotice) -> Result<(), BadFile> {
+    let copy = notice_copy(key_file)?;
+    at(&copy, || kestrel_phone::store_notice(&copy, network, notice))
 }

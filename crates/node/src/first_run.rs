@@ -179,6 +179,9 @@ impl FirstRun {
         // The node may have started by now, and must not have its key file changed under it.
         if !self.has_ended.load(Ordering::SeqCst) {
             applicant.accept(&self.network, answer)?;
+            if let Some(notice) = applicant.notice() {
+                files::store_notice(&self.key_file, &self.network, notice)?;
+            }
             store_answers(&self.key_file, applicant)?;
         }
         if applicant.identity().enrolment.is_some() {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use kestrel_device::notice::SignedNotice;
 use kestrel_lattice::{Certificate, Enrolment, NodeCertificate, PublicKey, Signature};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +25,8 @@ pub enum EnrolmentText {
     NodeCertificate(NodeCertificate),
     /// Both of the agency's answers, for a kiosk that is a gateway.
     Kiosk(Box<Certificate>, NodeCertificate),
+    /// One of the others, a full stop, and the agency's notice.
+    WithNotice(Box<EnrolmentText>, Box<SignedNotice>),
 }
 
 /// Text that is no [`EnrolmentText`], or whose checksum fails.
@@ -32,6 +35,21 @@ pub enum EnrolmentText {
     "that is not a whole kestrel-key, kestrel-voucher, kestrel-certificate or kestrel-node-certificate: copy all of it again"
 )]
 pub struct BadEnrolmentText;
+
+impl EnrolmentText {
+    /// Adds the agency's notice, if there is one.
+    pub fn with_notice(self, notice: Option<SignedNotice>) -> Self {
+        match notice {
+            Some(notice) => Self::WithNotice(self.into(), notice.into()),
+            None => self,
+        }
+    }
+
+    /// The notice that it brings.
+    pub fn notice(&self) -> Option<&SignedNotice> {
+        if let Self::WithNotice(_, notice) = self { Some(notice) } else { None }
+    }
+}
 
 impl fmt::Display for EnrolmentText {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -42,6 +60,7 @@ impl fmt::Display for EnrolmentText {
             Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
             Self::NodeCertificate(certificate) => write!(f, "kestrel-node-certificate:{}", encode(certificate)),
             Self::Kiosk(registrar, node) => write!(f, "kestrel-kiosk:{}", encode(&(registrar, node))),
+            Self::WithNotice(text, notice) => write!(f, "{text}.{}", encode(notice)),
         }
     }
 }
@@ -52,6 +71,10 @@ impl FromStr for EnrolmentText {
     /// Spaces and line breaks are ignored, since messengers add them.
     fn from_str(text: &str) -> Result<Self, BadEnrolmentText> {
         let text = text.split_whitespace().collect::<String>().to_lowercase();
+        let (text, notice) = match text.split_once('.') {
+            Some((text, notice)) => (text, Some(decode(notice).ok_or(BadEnrolmentText)?)),
+            None => (text.as_str(), None),
+        };
         let read = match text.split_once(':') {
             Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
@@ -63,7 +86,7 @@ impl FromStr for EnrolmentText {
             Some(("kestrel-kiosk", rest)) => decode(rest).map(|(registrar, node)| Self::Kiosk(registrar, node)),
             _ => None,
         };
-        read.ok_or(BadEnrolmentText)
+        Ok(read.ok_or(BadEnrolmentText)?.with_notice(notice))
     }
 }
 

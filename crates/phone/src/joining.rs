@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use kestrel_device::notice::SignedNotice;
 use kestrel_lattice::{Certificate, Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::{self, BadPhrase};
@@ -35,6 +36,7 @@ pub enum KeyOrigin {
 pub struct Applicant {
     identity: Identity,
     certificate: Option<NodeCertificate>,
+    notice: Option<SignedNotice>,
     origin: KeyOrigin,
 }
 
@@ -103,11 +105,11 @@ impl Applicant {
 
     /// A key that the host has stored earlier.
     pub fn stored(identity: Identity, certificate: Option<NodeCertificate>) -> Self {
-        Self { identity, certificate, origin: KeyOrigin::Stored }
+        Self { identity, certificate, notice: None, origin: KeyOrigin::Stored }
     }
 
     fn of(key: SecretKey, origin: KeyOrigin) -> Self {
-        Self { identity: Identity { key, enrolment: None }, certificate: None, origin }
+        Self { identity: Identity { key, enrolment: None }, certificate: None, notice: None, origin }
     }
 
     /// The key, with its voucher once it has one.
@@ -118,6 +120,11 @@ impl Applicant {
     /// Its node certificate, if it has been given one.
     pub fn certificate(&self) -> Option<NodeCertificate> {
         self.certificate
+    }
+
+    /// The agency's notice, if one came with its voucher.
+    pub fn notice(&self) -> Option<&SignedNotice> {
+        self.notice.as_ref()
     }
 
     /// Where it has come from.
@@ -132,12 +139,13 @@ impl Applicant {
 
     /// Takes a kiosk's voucher, or the agency's certificates.
     pub fn accept(&mut self, network: &Network, answer: EnrolmentText) -> Result<(), JoinError> {
-        let key = &self.identity.key;
+        let (key, notice) = (&self.identity.key, answer.notice().cloned());
         let (enrolment, certificate) = check_answer(network, &key.public(), answer, |certificate| {
             Ok::<_, JoinError>(network.enrol(key, Some(certificate), key.public()))
         })?;
         self.identity.enrolment = enrolment.or(self.identity.enrolment.take());
         self.certificate = certificate.or(self.certificate);
+        self.notice = notice.or(self.notice.take());
         Ok(())
     }
 
@@ -153,6 +161,9 @@ impl Applicant {
         if self.origin == KeyOrigin::New {
             recovered.declare_new_key()?;
         }
+        if let Some(notice) = self.notice {
+            recovered.take_notice(notice);
+        }
         Ok(recovered)
     }
 }
@@ -167,6 +178,8 @@ pub fn check_answer<E: From<JoinError>>(
 ) -> Result<(Option<Enrolment>, Option<NodeCertificate>), E> {
     let (enrolment, certificate) = match answer {
         EnrolmentText::Key(_) => return Err(JoinError::NotAnAnswer.into()),
+        EnrolmentText::WithNotice(_, notice) if !notice.is_authentic(network) => return Err(JoinError::NotOurs.into()),
+        EnrolmentText::WithNotice(answer, _) => return check_answer(network, key, *answer, enrol_self),
         EnrolmentText::Voucher(enrolment) => (Some(*enrolment), None),
         EnrolmentText::ShortVoucher(registrar, voucher) => {
             (Some(Enrolment { key: *key, registrar: registrar.map(|it| *it), voucher }), None)

@@ -9,6 +9,7 @@
 //! | `start` | recovering a device from its folder, running it, and stopping it |
 //! | `calls` | the calls, one file for each subject |
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
+//! | `notice` | the agency's notice as clients get it, and its copy beside the key |
 //! | `error`, `text` | why a call has no answer, and how answers are written as JSON |
 //! | `code` | what one phone shows to another's camera |
 //! | [`boat`] | writing and reading a file for a full node that no link reaches |
@@ -30,6 +31,7 @@ mod error;
 mod gate;
 mod guard_folder;
 mod joining;
+mod notice;
 mod peers;
 mod restore;
 mod start;
@@ -64,6 +66,7 @@ pub use kestrel_wallet::note::{BadNote, RequestName, Words};
 pub use kestrel_wallet::page::Loss;
 pub use kestrel_wallet::provenance::Origin;
 pub use kestrel_wallet::{Check, Identity, Refusal, SalePaid, Unsaved};
+pub use notice::{Notice, store_notice};
 pub use peers::{PeerError, Peers};
 pub use restore::fetch_voucher;
 pub use start::{Config, Recovered, Running, StartError};

@@ -13,6 +13,7 @@ use kestrel_wallet::Identity;
 
 use crate::calls::limit::LimitFile;
 use crate::calls::pin::PinLock;
+use crate::notice::NoticeCopy;
 use crate::restore::Returning;
 use crate::{Peers, Phone, driver, gate, guard_folder};
 
@@ -30,6 +31,9 @@ pub struct Config {
     /// A file for a copy of the owner's limit, which should be kept with the key and outside the data folder. Without one, a lost
     /// folder sets the limit to 0. For a key that is restored from its phrase, see [`crate::mark_limit_unknown`].
     pub limit_copy: Option<PathBuf>,
+    /// A file for a copy of the agency's notice, which should be kept with the key too. Without one, an old or lost data folder
+    /// lacks the latest notice until the device meets a peer.
+    pub notice_copy: Option<PathBuf>,
     /// The file for the owner's PIN, which should be kept with the key too. Without one, the PIN goes with a lost data folder.
     pub pin_file: Option<PathBuf>,
     /// The file for the addresses that have dialled this device, which should be kept with the key too. Without one, the owner signs
@@ -55,6 +59,7 @@ impl Config {
             identity,
             certificate: None,
             limit_copy: None,
+            notice_copy: None,
             pin_file: None,
             callers_file: None,
             guard_folder: None,
@@ -144,6 +149,11 @@ impl Recovered {
         self.device.declare_new_key()
     }
 
+    /// Gives it the notice that came with its voucher.
+    pub(crate) fn take_notice(&mut self, notice: kestrel_device::notice::SignedNotice) {
+        self.device.take_notice(notice);
+    }
+
     /// See [`Device::declare_first_start`].
     pub fn declare_first_start(&mut self) {
         self.device.declare_first_start();
@@ -163,8 +173,8 @@ impl Recovered {
             guard_folder::open_default(&mut self.device, &self.config)?;
         }
         let Self {
-            device,
-            config: Config { network, identity, data, pin_file, callers_file, sizes, clock, .. },
+            mut device,
+            config: Config { network, identity, data, pin_file, callers_file, notice_copy, sizes, clock, .. },
             limit,
             ..
         } = self;
@@ -182,7 +192,8 @@ impl Recovered {
         };
         let callers = driver::Callers::recall(callers_file, &data, &links);
         let dates = driver::CheckpointDates::open(&data);
-        let (handle, thread) = driver::spawn(thread, device, links.clone(), events, clock.clone(), callers, dates)?;
+        let files = driver::Files { callers, dates, notice: NoticeCopy::open(notice_copy, &mut device) };
+        let (handle, thread) = driver::spawn(thread, device, links.clone(), events, clock.clone(), files)?;
         tokio::spawn(look_ups.run(handle.clone()));
         Ok(Running {
             phone: Phone::new(handle, clock, limit, pin, owner),

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use crate::calls::limit::{LimitOrigin, Setting};
 use crate::text::{optional_text, text};
-use crate::{Error, ServedBefore, UnfinishedSale};
+use crate::{Error, Notice, ServedBefore, UnfinishedSale};
 
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
@@ -58,7 +58,7 @@ pub struct Summary {
     pub last_known_balance: Option<u64>,
     /// How much provisional money the owner will hold, in cents.
     pub limit: u64,
-    /// Whether that is the default, was chosen by her, or is 0 since her own was lost with a phone or a file.
+    /// Whether that is the default, which follows the agency's notice, was chosen by her, or is 0 since her own was lost with a phone or a file.
     pub limit_origin: LimitOrigin,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
     pub payments: u32,
@@ -92,6 +92,8 @@ pub struct Summary {
     pub storage_full: bool,
     /// Whether the ledger has contradicted itself.
     pub equivocation: bool,
+    /// The agency's latest notice, if this device has one.
+    pub notice: Option<Notice>,
 }
 
 /// What a light wallet can reach.
@@ -223,6 +225,8 @@ pub struct HistoryEntry {
     /// Whether the advice is `risky`, and a restored wallet cannot tell if this payment is within the limit, since it lacks the
     /// amount of an earlier sale. That lasts until the sale comes back, or the owner overrules the wait for it and sets her limit.
     pub lacks_a_sale: bool,
+    /// Whether it arrived after the `last_selling_day` of the agency's notice. It is then `risky`, even once it is final.
+    pub after_last_day: bool,
     /// Whether `payer_standing` is anything but `good`.
     pub payer_forked: bool,
     /// `good`, or why the payer's provisional money is risky now. `conflict`: her key was used on two phones, and is not cleared
@@ -287,13 +291,18 @@ impl From<&Note> for PaymentNote {
 impl<'a> View<'a> {
     /// The history must be up to date.
     pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
-        let mut page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        let mut page = device.page(Limit { cents: setting.cents_on(device), written_off: 0 });
         page.write_off(&setting.written_off);
         Self { limit: page.limit(), limit_origin: setting.origin, page, device }
     }
 
     pub fn losses_to_write_off(&self) -> Vec<BlockId> {
         [self.page.final_losses(), self.device.given_up_sales()].concat()
+    }
+
+    /// The owner's limit, in cents.
+    pub fn limit(&self) -> u64 {
+        self.limit.cents
     }
 
     pub fn history(&self) -> &History {
@@ -386,6 +395,7 @@ impl<'a> View<'a> {
             debts: self.page.debts().count(),
             storage_full: device.is_storage_full(),
             equivocation: account.is_disputed,
+            notice: Notice::of(device),
         }
     }
 
@@ -458,6 +468,7 @@ impl<'a> View<'a> {
             awaits_finality: row.awaits_finality,
             finality_wait: if row.awaits_finality { self.finality_wait(&id) } else { None },
             lacks_a_sale: row.lacks_a_sale,
+            after_last_day: row.is_after_last_day,
             payer_forked: state.payer_flag.is_some(),
             payer_standing: Flag::name_or_good(state.payer_flag),
             covered: trace.map(|trace| trace.funds.settled),

@@ -31,6 +31,8 @@ pub struct Page<'a> {
     possible_written_off: u64,
     /// See [`Facts::lacks_a_sale`].
     unknown_sales: Vec<BlockId>,
+    /// If the programme's last day for selling is over: when it ended, and the agency.
+    end_of_selling: Option<(u32, Address)>,
 }
 
 /// The account as a whole.
@@ -94,6 +96,8 @@ pub struct Row {
     pub awaits_finality: bool,
     /// Whether it is risky, and [`Facts::lacks_a_sale`] is a reason.
     pub lacks_a_sale: bool,
+    /// See [`Facts::is_after_last_day`].
+    pub is_after_last_day: bool,
 }
 
 /// How a purchase from the owner stands that has lost for good.
@@ -112,7 +116,12 @@ pub enum Loss {
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
     pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, unknown_sales: Vec<BlockId>) -> Self {
-        Self { owner, view, limit, possible_written_off: 0, unknown_sales }
+        Self { owner, view, limit, possible_written_off: 0, unknown_sales, end_of_selling: None }
+    }
+
+    /// Makes every purchase risky that has arrived in this minute or later. A payment from or to the agency is no purchase.
+    pub fn end_selling(&mut self, minute: u32, agency: Address) {
+        self.end_of_selling = Some((minute, agency));
     }
 
     /// Counts these of her [`Page::final_losses`] and unknown sales against her limit no longer.
@@ -253,6 +262,7 @@ impl<'a> Page<'a> {
             lacks_a_sale: matches!(advice, Some((_, Advice::Risky)))
                 && !state.status.is_final
                 && !self.unknown_sales.is_empty(),
+            is_after_last_day: advice.is_some() && self.is_after_last_day(&id, &state),
         }
     }
 
@@ -279,9 +289,21 @@ impl<'a> Page<'a> {
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),
             lacks_a_sale: !self.unknown_sales.is_empty(),
+            is_after_last_day: self.is_after_last_day(send, state),
             limit: self.limit.cents,
         };
         (trace, facts.advise(state, trace.funds.origin, trace.check))
+    }
+
+    fn is_after_last_day(&self, send: &BlockId, state: &State) -> bool {
+        let Some((end, agency)) = self.end_of_selling else { return false };
+        if [send.account, self.owner.address()].contains(&agency) {
+            return false;
+        }
+        match self.owner.arrived(send) {
+            Some(arrived) => arrived.minute.is_none_or(|minute| minute >= end),
+            None => !state.claimed,
+        }
     }
 
     fn money(&self) -> Money {

@@ -141,6 +141,15 @@ impl From<rusqlite::Error> for Error {
 
 type Result<T> = std::result::Result<T, Error>;
 
+/// A currency's code as it is stored.
+pub fn currency_code(code: &str) -> Result<String> {
+    let code = code.trim().to_ascii_uppercase();
+    if code.len() != 3 || !code.bytes().all(|letter| letter.is_ascii_uppercase()) {
+        return Err(Error::Refused("bad-currency", "a currency's code has three letters, such as KES"));
+    }
+    Ok(code)
+}
+
 impl Books {
     /// Opens the books in this file, which it creates or migrates if need be.
     pub fn open(path: &Path) -> Result<Self> {
@@ -222,11 +231,7 @@ impl Books {
 
     /// Sets it. Nothing is converted.
     pub fn set_currency(&self, code: &str) -> Result<()> {
-        let code = code.trim().to_ascii_uppercase();
-        if code.len() != 3 || !code.bytes().all(|letter| letter.is_ascii_uppercase()) {
-            return Err(Error::Refused("bad-currency", "a currency's code has three letters, such as KES"));
-        }
-        self.set("currency", &code)
+        self.set("currency", &currency_code(code)?)
     }
 
     /// Until the result is dropped, all reads see the books as of one moment, and are faster.

@@ -26,6 +26,7 @@ use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::succession::StoppedPhones;
 use kestrel_wallet::{Keep, Order, Owner, Readiness, Refusal, SalePaid, Served, View};
 
+use crate::notice::{LastDay, SignedNotice, Terms};
 use crate::{
     ClosingRefusal, ClosingState, CompactionPause, Device, Halt, Income, Issued, NoteMessage, SettlementReport,
     TillSale, Uplink,
@@ -104,6 +105,7 @@ forward! {
     fn cash_book(&mut self, most: usize) -> Option<Arc<CashBook>> = wallet(node);
     fn set_bank_files(&mut self, files: BankFiles) = wallet();
     fn agency_record(&mut self) -> Result<AgencyRecord<'_, Log<D::File>>, Refusal> = wallet(node);
+    fn next_notice_serial(&mut self, now: u64) -> Result<u64, Refusal> = wallet(node);
     fn pay_named(&mut self, orders: &[NamedOrder]) -> Result<Issued, Refusal> = wallet(node, cx);
     fn pay_confirmed(&mut self, orders: &[NamedOrder], confirmed: BTreeSet<Address>)
         -> Result<Issued, Refusal> = wallet(node, cx);
@@ -267,6 +269,13 @@ forward! {
     fn keep_voucher(&mut self, voucher: Enrolment) = node(cx);
     fn look_up_voucher(&mut self, account: &Address) -> Option<Enrolment> = node(cx);
     fn note_voucher(&mut self, payee: Address, registrar: Option<&Certificate>, voucher: &Signature) = node();
+
+    // node/notice
+    fn notice(&self) -> Option<&SignedNotice> = node();
+    fn neighbours_with_notice(&self) -> usize = node();
+    fn is_over(&self, day: LastDay) -> bool = node();
+    fn take_notice(&mut self, notice: SignedNotice) -> bool = node(cx);
+    fn sign_notice(&mut self, serial: u64, terms: Terms, text: String) -> Result<(), Refusal> = node(cx);
 
     // node/write_offs
     fn awaits_write_off(&self) -> bool = node();

@@ -49,6 +49,7 @@ impl<D: Disk> Device<D> {
         self.node.role.link_up(&mut self.cx, peer);
         if !peer.is_circuit() {
             self.node.write_offs.link_up(&mut self.cx, peer);
+            self.node.offer_notice(&mut self.cx, peer);
             self.node.standings.link_up(peer, address, self.cx.identity.address());
             self.cx.transport.link_up(&self.cx.clock, peer, address);
             self.circuits.switch.link_up(peer, address);
@@ -71,6 +72,7 @@ impl<D: Disk> Device<D> {
         self.tip_check.link_down(peer);
         self.dismissed.link_down(peer);
         self.node.standings.link_down(peer);
+        self.node.notices.link_down(peer);
         self.alarm.replaced_ledger.take_if(|link| *link == peer);
         self.cx.transport.link_down(&self.cx.clock, peer);
         self.cx.exchange.link_down(peer);

@@ -209,6 +209,7 @@ impl<D: Disk> Device<D> {
                 self.node.hear_age_message(&mut self.cx, peer, message);
                 Ok(())
             }
+            Some(Message::Notice(message)) => self.node.hear_notice(&mut self.cx, peer, message),
             Some(Message::WriteOff(message)) => {
                 self.node.write_offs.receive(&mut self.cx, &mut self.node.role, peer, message);
                 Ok(())
@@ -279,6 +280,7 @@ impl<D: Disk> Device<D> {
         self.wallet.sync_signed(&mut self.cx);
         self.node.role.catch_up(&mut self.cx);
         self.node.write_offs.poll(&mut self.cx, &self.node.role);
+        self.node.poll_notice(&mut self.cx);
         self.node.standings.poll(&mut self.node.role, &mut self.cx);
         self.wallet.import_light_proofs(&mut self.node, &self.cx);
         self.wallet.poll_stand_in(&mut self.node, &mut self.cx)?;
@@ -357,6 +359,7 @@ impl<D: Disk> Device<D> {
         self.cx.transport.floor.set_minute(minute);
         self.wallet.calendar.today = Some(kestrel_lattice::Day::of(minute));
         self.wallet.calendar.minute = Some(minute);
+        self.node.notices.clock = Some(minute);
         self.node.set_minute_of_roots(minute);
     }
 

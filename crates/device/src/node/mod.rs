@@ -7,6 +7,7 @@ pub(crate) mod gateways;
 pub(crate) mod late_blocks;
 pub(crate) mod light;
 mod lookups;
+pub mod notice;
 pub(crate) mod other_role;
 pub(crate) mod progress;
 pub(crate) mod rivals;
@@ -37,6 +38,7 @@ pub struct Node<D: Disk> {
     pub(crate) role: AnyRole<D>,
     pub(crate) standings: StandingService<D>,
     pub(crate) write_offs: WriteOffs,
+    pub(crate) notices: notice::Notices,
     closing_orders: ClosingOrders,
     vouchers: Vouchers<D::File>,
     pub(crate) late_blocks: LateBlocks,
@@ -55,6 +57,7 @@ impl<D: Disk> Node<D> {
             closing_orders: ClosingOrders::open(disk, &role, &identity.key)?,
             vouchers: Vouchers::read(disk),
             write_offs: WriteOffs::default(),
+            notices: notice::Notices::read(disk, role.network()),
             late_blocks: LateBlocks::default(),
             heeded_ledger_keys: role.ledger_keys(),
             standings,

@@ -181,6 +181,15 @@ impl<D: Disk> Wallet<D> {
         Ok(AgencyRecord { lattice, index: &account.names, owner: &account.owner })
     }
 
+    /// On the agency's node, the serial number for a new notice, at this time in seconds since 1970.
+    ///
+    /// It waits for a peer as a payment does, since the disk may be an old one. The number is at least the time, so the notice also
+    /// replaces one that this node has forgotten, and that only a cut-off valley holds.
+    pub fn next_notice_serial(&mut self, node: &Node<D>, now: u64) -> Result<u64, Refusal> {
+        self.agency_record(node)?;
+        Ok(node.notice().map_or(0, |notice| notice.serial()).saturating_add(1).max(now))
+    }
+
     /// Signs each grant, mint or retirement whose name the winning chain lacks. It leaves out the payees that have a [`Stop`], and
     /// ends at any other refusal. One sync and one piece of news cover them all. This device must be the agency's.
     pub fn pay_named(

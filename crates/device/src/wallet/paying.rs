@@ -305,12 +305,12 @@ impl<D: Disk> Wallet<D> {
 
     /// The owner's page. Call it straight after [`Wallet::review_history`] has said that no work is left.
     pub fn page<'a>(&'a self, node: &'a Node<D>, cx: &Context<D>, limit: Limit) -> Page<'a> {
-        Page::new(
-            self.owner().expect("only an owner has a page"),
-            node.role.view(),
-            limit,
-            self.unknown_sales(node, cx),
-        )
+        let owner = self.owner().expect("only an owner has a page");
+        let mut page = Page::new(owner, node.role.view(), limit, self.unknown_sales(node, cx));
+        if let Some(minute) = node.end_of_selling() {
+            page.end_selling(minute, node.network().agency_address());
+        }
+        page
     }
 }
 

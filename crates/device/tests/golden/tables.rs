@@ -13,7 +13,7 @@ Generated from the code by `UPDATE_EXPECT=1 cargo test -p kestrel-device golden`
 ";
 
 /// Each variant that only wraps an enum of messages, with that enum's file and name.
-const GROUPS: [(&str, &str, &str); 12] = [
+const GROUPS: [(&str, &str, &str); 13] = [
     ("Owner", "wallet/src/message.rs", "Message"),
     ("Gossip", "sync/src/gossip/message.rs", "Message"),
     ("Feed", "sync/src/feed.rs", "Message"),
@@ -25,6 +25,7 @@ const GROUPS: [(&str, &str, &str); 12] = [
     ("Age", "device/src/message/age.rs", "AgeMessage"),
     ("Note", "device/src/message/note.rs", "NoteMessage"),
     ("WriteOff", "device/src/message/write_off.rs", "WriteOffMessage"),
+    ("Notice", "device/src/message/notice.rs", "NoticeMessage"),
     ("Closing", "device/src/message/closing.rs", "ClosingMessage"),
 ];
 

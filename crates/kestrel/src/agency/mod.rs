@@ -6,6 +6,7 @@ mod compensate;
 mod export;
 mod founding;
 mod grants;
+mod notice;
 mod overpayments;
 mod programmes;
 mod ranges;
@@ -66,6 +67,8 @@ pub enum Command {
     Programmes(programmes::Args),
     /// At the agency's running node, check a CSV file of grants, and with --pay pay it
     Grants(grants::Args),
+    /// Show the agency's notice on a running node, or at the agency's, change it
+    Notice(notice::Args),
     /// At the agency's running node, close an account for good, and forward its money to an heir
     Close(closing::Args),
     /// At the agency's running node, list the closed accounts and the orders that wait
@@ -99,6 +102,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Mints(node) => programmes::list_mints(&node.api()?),
         Command::Programmes(args) => programmes::run(&args),
         Command::Grants(args) => grants::run(&args),
+        Command::Notice(args) => notice::run(args),
         Command::Close(args) => closing::close(&args),
         Command::WriteOff(args) => write_off::run(&args),
         Command::Overpayments(args) => overpayments::run(&args),

@@ -109,6 +109,9 @@ pub(super) fn history(payments: &Value) -> String {
         let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
         let stage = match text(&payment["stage"]) {
             "rejected" => rejection(text(&payment["shown"]), moved(payment), payment["can_flip"] == true),
+            stage if payment["after_last_day"] == true => {
+                format!("{stage}, but it came after the last day for selling")
+            }
             stage if payment["shown"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
             stage if payment["origin"] == "disputed" => {
                 format!("{stage}, but its money may have been spent elsewhere too")

@@ -120,6 +120,7 @@ impl Node {
         let mut recovered = Recovered::open(Config {
             certificate,
             limit_copy,
+            notice_copy: config.key_file.as_deref().map(files::notice_copy).transpose()?,
             pin_file,
             callers_file,
             guard_folder,

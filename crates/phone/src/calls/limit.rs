@@ -8,14 +8,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use kestrel_device::Device;
 use kestrel_lattice::BlockId;
+use kestrel_store::Folder;
 use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 
 use crate::{Error, LockedOrder, Phone, atomic_file};
 
-/// In cents, until the owner sets her own.
+/// In cents, until the owner sets her own, unless the agency's notice names another.
 const FIRST_LIMIT: u64 = 10_000;
 
 /// Where the owner's limit comes from.
@@ -53,6 +55,14 @@ impl Setting {
 
     const fn of(cents: u64, origin: LimitOrigin) -> Self {
         Self { cents, origin, written_off: BTreeSet::new() }
+    }
+
+    /// The limit in force. Only a default follows the agency's notice.
+    pub fn cents_on(&self, device: &Device<Folder>) -> u64 {
+        match (self.origin, device.notice().and_then(|notice| notice.terms().first_limit)) {
+            (LimitOrigin::Default, Some(cents)) => cents,
+            _ => self.cents,
+        }
     }
 
     /// None if there is no such file. A limit that cannot be read must not pass for a higher one, so that is 0.
@@ -186,9 +196,9 @@ impl Phone {
     /// Durably sets how many cents of provisional money the owner will hold, and writes off the final losses so far.
     /// With 0, only a final payment is good enough. Raising the limit needs the PIN, and so does writing off a loss.
     pub async fn set_limit(&self, cents: u64) -> Result<(), Error> {
-        let (losses, limit) = (self.look(|view| view.losses_to_write_off()).await?, self.limit.clone());
-        let present = limit.get();
-        if cents > present.cents || losses.iter().any(|loss| !present.written_off.contains(loss)) {
+        let (losses, in_force) = self.look(|view| (view.losses_to_write_off(), view.limit())).await?;
+        let (limit, present) = (self.limit.clone(), self.limit.get());
+        if cents > in_force || losses.iter().any(|loss| !present.written_off.contains(loss)) {
             self.spend_unlock(LockedOrder::new("limit", &cents))?;
         }
         let written = tokio::task::spawn_blocking(move || limit.set(cents, losses));

@@ -35,6 +35,7 @@ pub use self::thread::DeviceThread;
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
+use crate::notice::NoticeCopy;
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -162,14 +163,20 @@ pub fn shares_thread(device: &Device<Folder>) -> bool {
     device.lattice_if_full().is_none()
 }
 
+/// The files that the driver keeps up to date beside the device's own.
+pub struct Files {
+    pub callers: Callers,
+    pub dates: CheckpointDates,
+    pub notice: NoticeCopy,
+}
+
 pub fn spawn(
     thread: DeviceThread,
     mut device: Device<Folder>,
     links: Links,
     events: Events<PublicKey>,
     clock: Arc<dyn Clock>,
-    callers: Callers,
-    dates: CheckpointDates,
+    Files { callers, dates, notice }: Files,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle {
@@ -192,6 +199,7 @@ pub fn spawn(
         rest: Rest::new(handle.is_in_use.clone()),
         callers,
         dates: handle.dates.clone(),
+        notice,
         tally: Tally::default(),
         links: links.clone(),
         inbox,
@@ -213,6 +221,7 @@ pub fn spawn(
 }
 
 struct Driver {
+    notice: NoticeCopy,
     device: Device<Folder>,
     links: Links,
     rest: Rest,
@@ -306,6 +315,7 @@ impl Driver {
         let actions = self.device.flush(self.uptime())?;
         self.last_flush_took = flush_began.elapsed();
         locked(&self.dates).poll(&self.device, minute_of(&*self.clock));
+        self.notice.follow(&self.device);
         self.act(&actions);
         replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
         if has_news {

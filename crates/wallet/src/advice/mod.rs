@@ -23,7 +23,7 @@ pub enum Advice {
     Accept,
     /// This device cannot judge it yet.
     Wait,
-    /// It counts for now, but there is a reason to wait until it is final.
+    /// It counts for now, but there is a reason to wait until it is final. Or else the programme has ended.
     Risky,
     /// It is rejected.
     Refuse,
@@ -54,6 +54,8 @@ pub struct Facts {
     pub at_risk: u64,
     /// A receive has come back to an old disk without its send, so `at_risk` lacks a sale of unknown size.
     pub lacks_a_sale: bool,
+    /// It arrived after the last day for selling in the agency's notice, so even if it is final, nobody may cash it.
+    pub is_after_last_day: bool,
     /// How much of that she will bear.
     pub limit: u64,
 }
@@ -65,7 +67,7 @@ impl Facts {
         if stage == Stage::Rejected {
             return Advice::Refuse;
         }
-        if self.equivocation || check == Check::MaybeClaimed {
+        if self.equivocation || self.is_after_last_day || check == Check::MaybeClaimed {
             return Advice::Risky;
         }
         if stage == Stage::Final {

@@ -87,6 +87,12 @@ export function payersDateOf({ time, day_only: isDayOnly, arrived }) {
 /** Seconds since 1970, as a date with its year. */
 export const day = (seconds) => new Date(seconds * 1000).toLocaleDateString(locale, { dateStyle: "medium" });
 
+/**
+ * A day such as 2027-06-30, whatever this device's time zone.
+ * @param {string} date
+ */
+export const calendarDay = (date) => new Date(date).toLocaleDateString(locale, { dateStyle: "long", timeZone: "UTC" });
+
 /** Seconds since 1970, as "3 days ago". */
 export function ago(seconds) {
   const minutes = Math.max(1, (Date.now() / 1000 - seconds) / 60);

@@ -17,6 +17,7 @@ import { grants } from "./grants.js";
 import { household } from "./household.js";
 import { households } from "./households.js";
 import { kiosks } from "./kiosks.js";
+import { notice } from "./notice.js";
 import { overruleOffer } from "./overrule.js";
 import { overview } from "./overview.js";
 import { explain, state } from "./parts.js";
@@ -24,8 +25,8 @@ import { spend } from "./spend.js";
 import { signIn, signOutButton, staff } from "./staff.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, boat, books, cash, staff };
-const TABS = { ledger: [], gateway: ["overview", "boat"], registrar: ["overview", "enrol", "boat"], agency: ["overview", "households", "grants", "cash", "kiosks", "boat", "closings", "compensation", "books", "staff", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, boat, notice, books, cash, staff };
+const TABS = { ledger: [], gateway: ["overview", "boat"], registrar: ["overview", "enrol", "boat", "notice"], agency: ["overview", "households", "grants", "cash", "kiosks", "boat", "notice", "closings", "compensation", "books", "staff", "enrol"] };
 const PARENTS = { spend: "overview", household: "households" };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));

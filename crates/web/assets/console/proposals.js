@@ -14,8 +14,8 @@ import { attempt, card, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
-const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
-const AMOUNTS = ["amount", "cents", "budget"];
+const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "notice", "books"];
+const AMOUNTS = ["amount", "first_limit", "cents", "budget"];
 
 /** @param {string} target */
 const subjectOf = (target) => target.split(/[/?]/)[2];

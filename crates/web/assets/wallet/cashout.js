@@ -3,6 +3,7 @@
 import { h } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
+import { cashOutDeadline } from "./notice.js";
 import { amountForm, heading } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { state } from "./state.js";
@@ -20,6 +21,7 @@ export function cashout() {
   return [
     heading(t("cashout")),
     h("p", {}, t("cashout-means")),
+    cashOutDeadline(),
     note("care", "warning", t("cashout-needs-bank")),
     amountForm({ label: t("how-much"), action: t("next"), cents: null, done }),
     h("p.soft", {}, t("cashout-most", { amount: money(wallet().money?.final ?? 0) })),

@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, dateOf, languageButtons, money, t } from "../common/text.js";
 import { debtNotices } from "./debts.js";
+import { noticeCard } from "./notice.js";
 import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
@@ -42,6 +43,7 @@ export function home(_, { watch, left }) {
     unansweredNotices({ watch, left }),
     balance,
     actions,
+    noticeCard(watch),
     debtNotices({ watch, left }),
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
@@ -50,13 +52,13 @@ export function home(_, { watch, left }) {
   ];
 }
 
-function balanceOf({ money: has, last_known_balance: last, limit, limit_origin: origin }) {
+function balanceOf({ money: has, notice, last_known_balance: last, limit, limit_origin: origin }) {
   if (!has && last !== null) return [h("h1", {}, t("balance-last-known")), h("p.total.soft", {}, money(last))];
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
   const spendable = has.shown - has.undelivered;
   return [
-    h("div", {}, h("h1", {}, t(has.stale ? "balance-last-known" : "balance")), h("p.total", {}, money(spendable))),
+    h("div", {}, h("h1", {}, t(has.stale ? "balance-last-known" : "balance"), notice && [" ", h("bdi.currency", {}, `(${notice.currency})`)]), h("p.total", {}, money(spendable))),
     h("div.parts", {}, part("final", has.final), part("provisional", Math.max(0, spendable - has.final))),
     spendable > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(spendable - has.balance) })),
     has.undelivered > 0 && note("care", "wait", t("balance-undelivered", { amount: money(has.undelivered) })),

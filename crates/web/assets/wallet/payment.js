@@ -150,6 +150,7 @@ export function reasons(payment) {
   const { money: has, limit } = state.wallet;
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
   const checks = [
+    payment.after_last_day && h("li.care", {}, icon("warning"), t("check-after-last-day")),
     check(payment.saved, "check-saved", "check-unsaved"),
     funds(payment),
     origin(payment, has),

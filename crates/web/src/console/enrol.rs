@@ -32,9 +32,9 @@ pub(super) struct Applicant {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Enrolled {
     address: String,
-    /// `kestrel-voucher:...`, for the phone.
+    /// `kestrel-voucher:...`, for the phone. It brings the agency's notice too.
     voucher: String,
-    /// `kestrel-pass:...`, which says the same in a smaller QR code.
+    /// `kestrel-pass:...`, which says the same in a smaller QR code, apart from the notice's text.
     code: String,
     /// False if this node knew the account already. The voucher is good all the same.
     new: bool,
@@ -89,8 +89,10 @@ pub(super) async fn enrol(
         }
     });
     let (twin, details_ignored) = recorded.await?;
-    let code = EnrolmentText::ShortVoucher(voucher.registrar.clone().map(Box::new), voucher.voucher).to_string();
-    let voucher = EnrolmentText::Voucher(voucher.into()).to_string();
+    let notice = console.handle.with(|device| device.notice().cloned()).await?;
+    let code = EnrolmentText::ShortVoucher(voucher.registrar.clone().map(Box::new), voucher.voucher);
+    let code = code.with_notice(notice.as_ref().map(|notice| notice.without_text())).to_string();
+    let voucher = EnrolmentText::Voucher(voucher.into()).with_notice(notice).to_string();
     Ok(Json(Enrolled { address: address.to_string(), voucher, code, new, twin, details_ignored }))
 }
 

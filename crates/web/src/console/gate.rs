@@ -63,7 +63,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         (_, "periods" | "periods/{last}" | "boat/read" | "boat/write") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check" | "cash-outs/check") => Needs::DryRun,
         (_, "contests/check") => Needs::DryRun,
-        (_, "contests") => Needs::TwoPeople,
+        (_, "contests" | "notice") => Needs::TwoPeople,
         (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,
         (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
@@ -149,6 +149,9 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
     };
     if call.target == "/v1/mints" {
         super::mint::check_name(console, &body).await?;
+    }
+    if uri.path() == "/v1/notice" {
+        super::notice::check(console, &body).await?;
     }
     let summary = if is_file { None } else { Some(summary(&body)?) };
     let digest = match headers.get(shown::HEADER) {

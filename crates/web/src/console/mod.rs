@@ -17,6 +17,7 @@ mod households;
 mod jobs;
 mod kiosks;
 mod mint;
+mod notice;
 mod overpayments;
 mod periods;
 mod plan;
@@ -96,6 +97,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(programmes::list_mints, mint::mint))
         .routes(routes!(enrol::list, enrol::enrol))
         .routes(routes!(enrol::kiosk_list))
+        .routes(routes!(notice::show, notice::sign))
         .routes(routes!(boat::status))
         .routes(routes!(boat::write))
         .routes(routes!(boat::read))

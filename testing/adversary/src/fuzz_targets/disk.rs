@@ -54,6 +54,7 @@ pub fn records(bytes: &[u8]) {
     let (mut disk, owner) = (USED.with(MemoryDisk::copy), WORLD.people[VICTIM].address());
     let files = [
         "write-offs.log".into(),
+        kestrel_device::notice::NOTICE_FILE.into(),
         "closing-orders.log".into(),
         STANDINGS_FILE.into(),
         format!("notes-{owner}.log"),

@@ -11,6 +11,7 @@ use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::message::standing::MOST_A_MESSAGE;
+use crate::notice::SignedNotice;
 use crate::{Device, StandingMessage, WinnerMessage, WriteOffMessage};
 
 /// No link has this number.
@@ -22,6 +23,7 @@ pub(super) enum Statement {
     Standings(StandingMessage),
     WriteOff(WriteOff, Signature),
     Winners(WinnerMessage),
+    Notice(SignedNotice),
 }
 
 impl<D: Disk> Device<D> {
@@ -36,6 +38,7 @@ impl<D: Disk> Device<D> {
             statements.push(Statement::Standings(StandingMessage::of(self.network(), standings.to_vec())));
         }
         statements.extend(self.signed_write_off().map(|(list, signature)| Statement::WriteOff(list, signature)));
+        statements.extend(self.notice().cloned().map(Statement::Notice));
         statements
     }
 
@@ -47,6 +50,7 @@ impl<D: Disk> Device<D> {
             Statement::Root(root) => self.node.full_mut().into_iter().for_each(|full| full.take_root(NOBODY, root)),
             Statement::Standings(message) => _ = self.node.standings.hear(&mut self.node.role, NOBODY, message),
             Statement::Winners(message) => _ = self.node.standings.hear_winners(&self.node.role, NOBODY, message),
+            Statement::Notice(notice) => _ = self.take_notice(notice),
             Statement::WriteOff(list, signature) => {
                 let message = WriteOffMessage::Supply(list, signature);
                 self.node.write_offs.receive(&mut self.cx, &mut self.node.role, NOBODY, message);

@@ -218,8 +218,10 @@ impl<D: Disk> Wallet<D> {
             return;
         }
         let is_catching_up = !self.requests.was_ready || !self.may_sign(node);
+        // A clock that has been reset must not date a late sale before the end.
+        let minute = self.calendar.minute.max(node.end_of_selling());
         if let Some(account) = &mut self.account {
-            account.owner.note_arrivals(&*node.role.view(), sends, self.calendar.minute, is_catching_up);
+            account.owner.note_arrivals(&*node.role.view(), sends, minute, is_catching_up);
         }
     }
 

@@ -9,6 +9,10 @@ stage-rejected = مرفوض
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = كيستريل لا يستجيب. ما تراه قد يكون قديمًا.
+selling-ends = آخر يوم للبيع والشراء هو { $day }.
+selling-ended = انتهى البرنامج. كان آخر يوم للبيع { $day }. لا تبع مقابل هذا المال.
+cash-out-ends = آخر يوم لصرف المال هو { $day }.
+cash-out-ended = كان آخر يوم لصرف المال { $day }. اسأل الوكالة قبل أن تسلّم أي مال.
 problem-token = هذه الصفحة مقفلة. تحتاج إلى رابط جديد بعد كل تشغيل وفي كل تبويب جديد. لم يضع شيء. افتح الرابط الذي يطبعه الأمر «kestrel page».
 problem-not-ready = يجب تحديث هذا الهاتف من هاتف آخر أولًا.
 problem-waiting = إحدى دفعاتك تنتظر وصول مالها.

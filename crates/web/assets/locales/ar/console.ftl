@@ -536,6 +536,34 @@ certificate-means = دع الكشك الجديد يتصل بالدفتر مرة 
 
 ## Boat files
 
+tab-notice = الإعلان
+call-notice = إعلان إلى كل الهواتف
+present-notice = الإعلان الساري
+no-notice = لا يوجد إعلان في هذه العقدة.
+notice-spread = وُقّع: { $time }. الأجهزة المتصلة التي وصلها: { $peers }.
+next-notice = إعلان جديد
+next-notice-means = يحل محل الإعلان السابق كله. ينتقل من هاتف إلى هاتف، ومع القسائم وملفات القارب.
+field-currency = العملة
+field-time_zone = المنطقة الزمنية
+field-first_limit = الحد الأول
+field-last_selling_day = آخر يوم للبيع
+field-last_cash_out_day = آخر يوم للصرف
+field-text = الرسالة
+notice-hint-currency = ثلاثة أحرف، كما في الدفاتر.
+notice-hint-time_zone = مثل Asia/Dhaka. تبدأ الأيام وتنتهي بتوقيتها.
+notice-hint-first_limit = ما يمكن أن يحمله المتجر من مال غير نهائي إلى أن تضع صاحبته حدّها. إن تُرك فارغًا فهو 100.00.
+notice-hint-last_selling_day = بعده تُبلَّغ المتاجر بأن كل دفعة جديدة فيها مخاطرة. يمكن تركه فارغًا.
+notice-hint-last_cash_out_day = اترك وقتًا لآخر قارب. يمكن تركه فارغًا.
+notice-hint-text = حتى 400 حرف، تُعرض كما تكتبها. اكتب بلغات السكان.
+notice-send = أرسل الإعلان
+notice-confirm = هل تريد إرساله إلى كل الهواتف؟ يبقى في الوادي المعزول حتى يصله الإعلان التالي.
+notice-signed = وُقّع، وسيصل إلى كل الهواتف من تلقاء نفسه.
+problem-other-currency = الدفاتر بعملة أخرى، ولا يُحوَّل شيء.
+problem-bad-notice-text = يجب أن تكون الرسالة نصًا عاديًا لا يزيد على { $number } حرف.
+problem-bad-time-zone = هذه ليست منطقة زمنية. اكتب مثلًا Asia/Dhaka.
+problem-bad-day = هذا ليس تاريخًا.
+problem-day-is-over = مضى ذلك اليوم. للإنهاء فورًا اختر يوم أمس.
+problem-days-out-of-order = يجب ألا يتأخر آخر يوم للبيع عن آخر يوم للصرف.
 tab-boat = القارب
 boat-read-title = قراءة ملفات القارب
 boat-read-means = يحمل الملف الدفعات والمنح والأسر الجديدة من مكان لا اتصال له بهذا المكان. لا ضرر من قراءته مرة أخرى.

@@ -9,6 +9,10 @@ stage-rejected = Rejected
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel is not answering. What you see may be out of date.
+selling-ends = The last day for buying and selling is { $day }.
+selling-ended = The programme has ended. The last day for selling was { $day }. Do not sell for this money.
+cash-out-ends = The last day for cashing out is { $day }.
+cash-out-ended = The last day for cashing out was { $day }. Ask the agency before you hand money in.
 problem-token = This page is locked. It needs a new link each time Kestrel starts, and in each new tab. Nothing is lost. Open the link that “kestrel page” prints.
 problem-not-ready = This phone must catch up with another first.
 problem-waiting = One of your payments is waiting for its money.

@@ -528,6 +528,34 @@ certificate-means = Let a new kiosk reach the ledger once before it leaves.
 
 ## Boat files
 
+tab-notice = Notice
+call-notice = A notice to every phone
+present-notice = The notice in force
+no-notice = This node has no notice.
+notice-spread = Signed: { $time }. Linked devices that have it: { $peers }.
+next-notice = A new notice
+next-notice-means = It replaces the whole of the last one. It goes from phone to phone, and in vouchers and boat files.
+field-currency = Currency
+field-time_zone = Time zone
+field-first_limit = First limit
+field-last_selling_day = Last day for selling
+field-last_cash_out_day = Last day for cashing out
+field-text = Message
+notice-hint-currency = Three letters, as in the books.
+notice-hint-time_zone = Such as Asia/Dhaka. Days begin and end there.
+notice-hint-first_limit = What a stall may hold in money that is not final, until its owner sets her own. If it is blank, that is 100.00.
+notice-hint-last_selling_day = After it, stalls are told that every new payment is risky. It may be blank.
+notice-hint-last_cash_out_day = Leave time for the last boat. It may be blank.
+notice-hint-text = Up to 400 characters, shown as you write them. Use the residents’ languages.
+notice-send = Send the notice
+notice-confirm = Send this to every phone? A valley that is cut off keeps it until the next notice gets there.
+notice-signed = It is signed, and goes to every phone by itself.
+problem-other-currency = The books are in another currency, and nothing is converted.
+problem-bad-notice-text = The message must be plain text of at most { $number } characters.
+problem-bad-time-zone = That is no time zone. Write one such as Asia/Dhaka.
+problem-bad-day = That is no day.
+problem-day-is-over = That day is over. To end at once, give yesterday.
+problem-days-out-of-order = Selling must end no later than cashing out.
 tab-boat = Boat
 boat-read-title = Read the boat’s files
 boat-read-means = A file brings payments, grants and new households from a place that has no link to here. Reading one again does no harm.

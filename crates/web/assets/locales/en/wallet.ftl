@@ -303,6 +303,8 @@ problem-nothing-owed = This is not owed any more. Nothing was paid.
 ## Cashing out
 
 cashout = Cash out
+agency-notice = From the agency
+check-after-last-day = It came after the last day for selling. The agency may not cash it, even once it is final.
 cashout-means = Give final money back to the agency. It pays the same amount into your bank or mobile-money account.
 cashout-needs-bank = This is only for stalls that have given the agency their account, at a kiosk.
 cashout-too-much = Only { $amount } of your money is final.

@@ -9,6 +9,10 @@ stage-rejected = Rejeté
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel ne répond pas. Ce que vous voyez n’est peut-être plus à jour.
+selling-ends = Le dernier jour pour acheter et vendre est le { $day }.
+selling-ended = Le programme est terminé. Le dernier jour de vente était le { $day }. Ne vendez plus contre cet argent.
+cash-out-ends = Le dernier jour pour encaisser est le { $day }.
+cash-out-ended = Le dernier jour pour encaisser était le { $day }. Demandez à l’agence avant de remettre de l’argent.
 problem-token = Cette page est verrouillée. Il lui faut un nouveau lien à chaque démarrage de Kestrel, et dans chaque nouvel onglet. Rien n’est perdu. Ouvrez le lien qu’affiche « kestrel page ».
 problem-not-ready = Ce téléphone doit d’abord se mettre à jour auprès d’un autre.
 problem-waiting = Un de vos paiements attend son argent.

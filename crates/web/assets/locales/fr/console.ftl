@@ -528,6 +528,34 @@ certificate-means = Laissez un nouveau kiosque joindre le grand livre une fois a
 
 ## Boat files
 
+tab-notice = Avis
+call-notice = Un avis à tous les téléphones
+present-notice = L’avis en vigueur
+no-notice = Ce nœud n’a aucun avis.
+notice-spread = Signé : { $time }. Appareils reliés qui l’ont : { $peers }.
+next-notice = Un nouvel avis
+next-notice-means = Il remplace entièrement le précédent. Il passe de téléphone en téléphone, ainsi que dans les attestations et les fichiers du bateau.
+field-currency = Monnaie
+field-time_zone = Fuseau horaire
+field-first_limit = Première limite
+field-last_selling_day = Dernier jour de vente
+field-last_cash_out_day = Dernier jour pour encaisser
+field-text = Message
+notice-hint-currency = Trois lettres, comme dans les registres.
+notice-hint-time_zone = Par exemple Asia/Dhaka. Les jours y commencent et y finissent.
+notice-hint-first_limit = Ce qu’un étal peut détenir en argent non définitif, tant que sa propriétaire n’a pas fixé sa propre limite. Sans valeur, c’est 100,00.
+notice-hint-last_selling_day = Ensuite, tout nouveau paiement est signalé comme risqué. Facultatif.
+notice-hint-last_cash_out_day = Laissez du temps au dernier bateau. Facultatif.
+notice-hint-text = Jusqu’à 400 caractères, affichés tels quels. Écrivez dans les langues des habitants.
+notice-send = Envoyer l’avis
+notice-confirm = L’envoyer à tous les téléphones ? Une vallée isolée le garde jusqu’à l’arrivée du suivant.
+notice-signed = Il est signé et part tout seul vers tous les téléphones.
+problem-other-currency = Les registres sont dans une autre monnaie, et rien n’est converti.
+problem-bad-notice-text = Le message doit être un texte simple de { $number } caractères au plus.
+problem-bad-time-zone = Ce n’est pas un fuseau horaire. Écrivez par exemple Asia/Dhaka.
+problem-bad-day = Ce n’est pas une date.
+problem-day-is-over = Ce jour est passé. Pour terminer tout de suite, indiquez hier.
+problem-days-out-of-order = La vente doit finir au plus tard le dernier jour pour encaisser.
 tab-boat = Bateau
 boat-read-title = Lire les fichiers du bateau
 boat-read-means = Un fichier apporte les paiements, les aides et les nouveaux ménages d’un lieu sans liaison avec ici. Le relire est sans danger.

@@ -303,6 +303,8 @@ problem-nothing-owed = Ce n’est plus dû. Rien n’a été payé.
 ## Cashing out
 
 cashout = Encaisser
+agency-notice = Message de l’agence
+check-after-last-day = Il est arrivé après le dernier jour de vente. L’agence peut refuser de l’encaisser, même s’il est définitif.
 cashout-means = Rendez de l’argent définitif à l’agence. Elle verse la même somme sur votre compte bancaire ou mobile.
 cashout-needs-bank = Réservé aux commerces qui ont donné leur compte à l’agence, à un kiosque.
 cashout-too-much = Seuls { $amount } de votre argent sont définitifs.

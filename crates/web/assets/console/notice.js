@@ -1,0 +1,69 @@
+// The agency's notice to every phone: the one in force, and the form for the next.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { noticeLines } from "../common/notice.js";
+import { count, money, t, toCents, when } from "../common/text.js";
+import { attempt, card, field, listed, state } from "./parts.js";
+
+/** @typedef {import("../common/notice.js").Notice & {time: number}} Notice */
+
+/**
+ * @param {string[]} _parts
+ * @param {(draw: () => unknown) => void} watch
+ */
+export function notice(_parts, watch) {
+  const [present, next] = [h("div.stack"), h("div.stack")];
+  const isAgency = state.node.role === "agency";
+  watch(async () => {
+    const { notice: held, peers } = await call("notice");
+    show(present, held ? facts(held, peers) : h("p.soft", {}, t("no-notice")));
+    if (!isAgency || next.firstChild) return;
+    // The form starts from the present notice, which an old disk may lack until the node has caught up.
+    const [latest, books] = /** @type {[?{notice: ?Notice}, {currency: string}]} */ (await Promise.all([listed("notice?to_change=true"), call("books")]));
+    if (latest && !next.firstChild) next.append(form(latest.notice, books.currency));
+  });
+  return [card("present-notice", t("present-notice"), present), isAgency && card("next-notice", t("next-notice"), h("p.soft", {}, t("next-notice-means")), next)];
+}
+
+/**
+ * @param {Notice} held
+ * @param {number} peers
+ */
+function facts(held, peers) {
+  const rows = [["currency", held.currency], ["time_zone", held.time_zone], ["first_limit", held.first_limit === null ? "" : money(held.first_limit)]];
+  return [
+    h("dl", {}, rows.map(([name, value]) => value && [h("dt", {}, t(`field-${name}`)), h("dd", {}, h("bdi", {}, value))])),
+    noticeLines(held),
+    h("p.soft", {}, t("notice-spread", { time: when(held.time), peers: count(peers) })),
+  ];
+}
+
+/**
+ * @param {?Notice} held
+ * @param {string} inBooks The currency in the books, or nothing.
+ * @returns {Element}
+ */
+function form(held, inBooks) {
+  const limit = held?.first_limit ?? null;
+  const inputs = {
+    currency: h("input", { value: inBooks || held?.currency || "", maxlength: 3, dir: "ltr", required: true }),
+    time_zone: h("input", { value: held?.time_zone ?? Intl.DateTimeFormat().resolvedOptions().timeZone, dir: "ltr", required: true }),
+    first_limit: h("input", { value: limit === null ? "" : money(limit), inputmode: "decimal", dir: "ltr" }),
+    last_selling_day: h("input", { type: "date", value: held?.last_selling_day ?? "" }),
+    last_cash_out_day: h("input", { type: "date", value: held?.last_cash_out_day ?? "" }),
+    text: h("textarea", { rows: 4, dir: "auto" }, held?.text ?? ""),
+  };
+  const outcome = h("div.stack", { role: "status" });
+  const onsubmit = attempt(outcome, async () => {
+    const typed = Object.fromEntries(Object.entries(inputs).map(([name, input]) => [name, input.value.trim()]).filter(([, value]) => value));
+    const cents = typed.first_limit && toCents(typed.first_limit);
+    if (cents === null) return note("bad", "warning", t("problem-bad-amount"));
+    if (!confirm(t("notice-confirm"))) return null;
+    await call("notice", { method: "PUT", body: { ...typed, first_limit: cents } });
+    return note("good", "yes", t("notice-signed"));
+  });
+  const fields = Object.entries(inputs).map(([name, input]) => field(t(`field-${name}`), input, t(`notice-hint-${name}`)));
+  return h("form.stack", { onsubmit, oninput: () => show(outcome) }, fields, h("button.main", {}, t("notice-send")), outcome);
+}

@@ -1,0 +1,231 @@
+//! The agency's notice to every device.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use kestrel_lattice::Amount;
+use kestrel_node::Device;
+use kestrel_node::api::Problem;
+use kestrel_node::notice::{LONGEST_TEXT, LastDay, Terms};
+use kestrel_phone::Notice;
+use kestrel_store::Folder;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::jobs::Job;
+use super::{Console, now, refuse};
+
+/// It replaces the whole of the last notice.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewNotice {
+    /// Three letters. If the books name a currency, it must be that one.
+    currency: String,
+    /// In cents, the limit of every owner who has never set one. Without it, that is 100.00.
+    first_limit: Option<u64>,
+    /// Such as `Asia/Dhaka`.
+    time_zone: String,
+    /// As `2027-06-30`. After that day, every stall is told that a new payment is risky.
+    last_selling_day: Option<String>,
+    /// The last day on which stalls may hand money in.
+    last_cash_out_day: Option<String>,
+    /// Up to 400 characters.
+    #[serde(default)]
+    text: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct HeldNotice {
+    notice: Option<Notice>,
+    /// How many of this node's peers have said that they hold the same one.
+    peers: usize,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Purpose {
+    /// Answer only once the agency's node may sign, so that the next notice does not start from an old disk's.
+    #[serde(default)]
+    to_change: bool,
+}
+
+/// The latest notice that this node has met
+#[utoipa::path(get, path = "/v1/notice", operation_id = "notice", params(Purpose), responses(
+    (status = 200, description = "As of now", body = HeldNotice),
+    (status = 503, description = "It is to be changed, and this node has yet to hear a peer"),
+))]
+pub(super) async fn show(
+    State(console): State<Arc<Console>>,
+    Query(purpose): Query<Purpose>,
+) -> Result<Json<HeldNotice>, Problem> {
+    if purpose.to_change {
+        console.require_agency()?;
+        console.handle.with(|device| device.next_notice_serial(0)).await??;
+    }
+    Ok(Json(console.handle.with(|device| HeldNotice::of(device)).await?))
+}
+
+/// Sign a new notice, and send it to every device
+#[utoipa::path(put, path = "/v1/notice", operation_id = "sign_notice", responses(
+    (status = 200, description = "It is signed, and spreads by itself", body = HeldNotice),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "Nothing was signed: see `code`"),
+    (status = 503, description = "This node has yet to hear a peer, so its last notice may be an old one"),
+    (status = 507, description = "The books cannot be written"),
+))]
+pub(super) async fn sign(
+    State(console): State<Arc<Console>>,
+    job: Job,
+    Json(new): Json<NewNotice>,
+) -> Result<Json<HeldNotice>, Problem> {
+    console.require_agency()?;
+    // A job that is made again keeps its serial number, so it cannot undo a later notice.
+    let (serial, terms) = match job.mandate()? {
+        Some(mandate) => mandate,
+        None => {
+            let terms = new.terms(&console).await?;
+            let mandate = (console.handle.with(|device| device.next_notice_serial(now())).await??, terms);
+            job.save_mandate(&console, &mandate).await?;
+            mandate
+        }
+    };
+    let currency = terms.currency.clone();
+    console.office.books(move |books, _| books.set_currency(&currency)).await?;
+    let is_repeat = job.is_repeat();
+    let signed = console.handle.with(move |device| {
+        // Another call may have taken that number meanwhile.
+        let serial = if is_repeat { serial } else { device.next_notice_serial(serial)? };
+        device.sign_notice(serial, terms, new.text.trim().to_owned()).map(|()| HeldNotice::of(device))
+    });
+    Ok(Json(signed.await??))
+}
+
+/// Refuses a faulty notice when it is prepared, so that its author is told, and not its approver.
+pub(super) async fn check(console: &Console, body: &[u8]) -> Result<(), Problem> {
+    let new: NewNotice = serde_json::from_slice(body).map_err(|error| refuse(error, "bad-json"))?;
+    new.terms(console).await.map(drop)
+}
+
+impl HeldNotice {
+    fn of(device: &Device<Folder>) -> Self {
+        Self { notice: Notice::of(device), peers: device.neighbours_with_notice() }
+    }
+}
+
+impl NewNotice {
+    async fn terms(&self, console: &Console) -> Result<Terms, Problem> {
+        let present = console.handle.with(|device| device.notice().map(|notice| notice.terms().clone())).await?;
+        let terms = self.checked(present.as_ref(), now())?;
+        let in_books = console.office.books(|books, _| books.currency()).await?;
+        if !in_books.is_empty() && in_books != terms.currency {
+            return Err(refuse(format!("the books are in {in_books}, and nothing is converted"), "other-currency"));
+        }
+        Ok(terms)
+    }
+
+    fn checked(&self, present: Option<&Terms>, now: u64) -> Result<Terms, Problem> {
+        let currency = kestrel_agency::books::currency_code(&self.currency).map_err(super::books::problem)?;
+        if let Some(cents @ 1..) = self.first_limit {
+            Amount::try_from(cents)?;
+        }
+        let text = self.text.trim();
+        if text.chars().count() > LONGEST_TEXT || text.chars().any(|it| it.is_control() && it != '\n') {
+            let why = format!("the text must be plain, and have at most {LONGEST_TEXT} characters");
+            return Err(refuse(why, "bad-notice-text").number(LONGEST_TEXT as u64));
+        }
+        let bad_zone = || refuse("that is no time zone's name, such as Asia/Dhaka", "bad-time-zone");
+        let zone = TimeZone::get(self.time_zone.trim()).map_err(|_| bad_zone())?;
+        let time_zone = zone.iana_name().ok_or_else(bad_zone)?.to_owned();
+
+        let last_day = |text: &Option<String>, present: Option<LastDay>| {
+            let Some(text) = text else { return Ok(None) };
+            let day = parse_day(text, &zone).ok_or_else(|| refuse("write a day as 2027-06-30", "bad-day"))?;
+            // A mistyped year would stop every stall.
+            let is_long_past = u64::from(day.ends) * 60 + 24 * 3600 < now;
+            if is_long_past && present.is_none_or(|present| present.date != day.date) {
+                return Err(refuse(format!("{text} is over: to end at once, give yesterday"), "day-is-over"));
+            }
+            Ok(Some(day))
+        };
+        let last_selling_day = last_day(&self.last_selling_day, present.and_then(|it| it.last_selling_day))?;
+        let last_cash_out_day = last_day(&self.last_cash_out_day, present.and_then(|it| it.last_cash_out_day))?;
+        if let Some(cash_out) = last_cash_out_day
+            && last_selling_day.is_none_or(|selling| selling.ends > cash_out.ends)
+        {
+            let why = "selling must end no later than cashing out, or stalls take money that nobody will cash";
+            return Err(refuse(why, "days-out-of-order"));
+        }
+        Ok(Terms { currency, first_limit: self.first_limit, time_zone, last_selling_day, last_cash_out_day })
+    }
+}
+
+fn parse_day(text: &str, zone: &TimeZone) -> Option<LastDay> {
+    let date = Date::strptime("%F", text.trim()).ok()?;
+    Some(LastDay {
+        date: (date.year().try_into().ok()?, date.month() as u8, date.day() as u8),
+        ends: first_minute(date.tomorrow().ok()?, zone)?,
+    })
+}
+
+/// The minute in which a day begins there, counted from 1970.
+fn first_minute(date: Date, zone: &TimeZone) -> Option<u32> {
+    let start: Timestamp = date.to_zoned(zone.clone()).ok()?.timestamp();
+    (start.as_second() / 60).try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Noon in UTC on 1 June 2027.
+    const NOW: u64 = 1_811_851_200;
+
+    fn checked(changes: Value, present: Option<&Terms>) -> Result<Terms, Problem> {
+        let mut body = json!({"currency": "bdt", "time_zone": "asia/dhaka"});
+        body.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        serde_json::from_value::<NewNotice>(body).unwrap().checked(present, NOW)
+    }
+
+    #[test]
+    fn a_last_day_ends_at_midnight_in_the_agencys_time_zone() {
+        let terms = checked(json!({"last_selling_day": "2027-06-01"}), None).ok().unwrap();
+        assert_eq!((terms.currency.as_str(), terms.time_zone.as_str()), ("BDT", "Asia/Dhaka"));
+        assert_eq!(u64::from(terms.last_selling_day.unwrap().ends) * 60, NOW + 6 * 3600);
+    }
+
+    #[test]
+    fn a_day_that_is_long_over_is_taken_only_if_it_is_unchanged() {
+        assert!(checked(json!({"last_selling_day": "2027-05-31"}), None).is_ok());
+        let past = json!({"last_selling_day": "2026-06-30"});
+        assert!(checked(past.clone(), None).is_err());
+        let last_selling_day = parse_day("2026-06-30", &TimeZone::UTC);
+        let present = Terms { last_selling_day, ..checked(json!({}), None).ok().unwrap() };
+        assert!(checked(past, Some(&present)).is_ok());
+    }
+
+    #[test]
+    fn faulty_notices_are_refused() {
+        assert!(checked(json!({"text": "ب".repeat(400), "first_limit": 0}), None).is_ok());
+        for changes in [
+            json!({"currency": "taka"}),
+            json!({"time_zone": "Dhaka"}),
+            json!({"time_zone": "../../../etc/passwd"}),
+            json!({"first_limit": u64::MAX}),
+            json!({"text": "ب".repeat(401)}),
+            json!({"text": "\u{1b}[2J"}),
+            json!({"last_selling_day": "30/06/2027"}),
+            json!({"last_selling_day": "2027-06-31"}),
+            json!({"last_selling_day": "9999-12-31"}),
+            json!({"last_cash_out_day": "2027-06-30"}),
+            json!({"last_selling_day": "2027-07-01", "last_cash_out_day": "2027-06-30"}),
+        ] {
+            assert!(checked(changes.clone(), None).is_err(), "{changes}");
+        }
+    }
+}
