@@ -82,6 +82,7 @@ These twelve decisions shape everything else.
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [carried-bundles](carried-bundles.md) | Light wallets flood requests, and relay a bundle only when it is asked for. |
+| | [notice](notice.md) | One signed record spreads from neighbour to neighbour, and changes only advice. |
 | | [boat-files](boat-files.md) | A file has all that follows one checkpoint, under names that are no guesses, and catches nobody up. |
 | | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
 | | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |

@@ -187,9 +187,9 @@ fn an_uplink_carries_the_same_bytes_however_many_phones_are_behind_it() {
 #[test]
 fn it_is_written_once_a_full_disk_has_room_and_a_damaged_file_is_replaced() {
     let mut mesh = Mesh::new("LAGll");
-    mesh.disk(STALL).set_full(true);
+    mesh.disk(STALL).set_room(Some(0));
     give(&mut mesh, STALL, 1, None);
-    mesh.disk(STALL).set_full(false);
+    mesh.disk(STALL).set_room(None);
     mesh.wait(10);
     mesh.cut_power(STALL);
     assert_eq!(serial(&mesh, STALL), Some(1));

@@ -10,8 +10,6 @@ import { periodsCard } from "./periods.js";
 
 /** @typedef {{id: number, programme: string, series: string, time: number, rows: number, cents: number, programme_paid: ?number}} Round */
 
-const DAY_S = 86_400;
-
 /**
  * @param {string[]} _parts
  * @param {(draw: () => unknown) => void} watch
@@ -42,7 +40,7 @@ function statementCard() {
   const [first, last] = [0, 1].map(() => h("input", { type: "date", required: true, value: today() }));
   const outcome = h("div.stack", { role: "status" });
   const onsubmit = attempt(outcome, () => {
-    const period = `from=${Math.max(0, first.valueAsNumber / 1000)}&until=${Math.max(0, last.valueAsNumber / 1000 + DAY_S)}`;
+    const period = `first_day=${first.value}&last_day=${last.value}`;
     return save(`grants-${first.value}-to-${last.value}.csv`, `export/statement.csv?${period}`, {}, outcome);
   });
   const fields = h("fieldset.fields", {}, field(t("first-day"), first), field(t("last-day"), last));

@@ -115,5 +115,5 @@ export async function save(name, path, options, progress) {
   download(name, await new Response(body.pipeThrough(new TransformStream({ transform }))).blob());
 }
 
-/** The date, for a file's name. */
-export const today = () => new Date().toISOString().slice(0, 10);
+/** The date in the agency's time zone, as 2027-06-30. */
+export const today = () => state.node.today;

@@ -6,6 +6,7 @@ mod cash_out;
 mod closings;
 mod compensation;
 mod contests;
+mod days;
 mod ending;
 mod enrol;
 mod exports;
@@ -229,6 +230,8 @@ struct Overview {
     gateways: Vec<gateways::Gateway>,
     /// This node's clock, in seconds since 1970.
     now: u64,
+    /// The day in the time zone of the agency's notice, or else in UTC.
+    today: String,
 }
 
 /// In cents, as far as this node knows. The six after the first add up to it.
@@ -279,6 +282,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             waiting_payers: overdue_payers(device),
             gateways,
             now: now(),
+            today: days::today(days::time_zone(device)),
         }
     });
     Ok(Json(overview.await?))

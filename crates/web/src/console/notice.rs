@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use jiff::Timestamp;
-use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use kestrel_lattice::Amount;
 use kestrel_node::Device;
@@ -16,6 +14,7 @@ use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::days::Day;
 use super::jobs::Job;
 use super::{Console, now, refuse};
 
@@ -143,7 +142,7 @@ impl NewNotice {
 
         let last_day = |text: &Option<String>, present: Option<LastDay>| {
             let Some(text) = text else { return Ok(None) };
-            let day = parse_day(text, &zone).ok_or_else(|| refuse("write a day as 2027-06-30", "bad-day"))?;
+            let day = parse_day(text, &zone)?;
             // A mistyped year would stop every stall.
             let is_long_past = u64::from(day.ends) * 60 + 24 * 3600 < now;
             if is_long_past && present.is_none_or(|present| present.date != day.date) {
@@ -163,18 +162,9 @@ impl NewNotice {
     }
 }
 
-fn parse_day(text: &str, zone: &TimeZone) -> Option<LastDay> {
-    let date = Date::strptime("%F", text.trim()).ok()?;
-    Some(LastDay {
-        date: (date.year().try_into().ok()?, date.month() as u8, date.day() as u8),
-        ends: first_minute(date.tomorrow().ok()?, zone)?,
-    })
-}
-
-/// The minute in which a day begins there, counted from 1970.
-fn first_minute(date: Date, zone: &TimeZone) -> Option<u32> {
-    let start: Timestamp = date.to_zoned(zone.clone()).ok()?.timestamp();
-    (start.as_second() / 60).try_into().ok()
+fn parse_day(text: &str, zone: &TimeZone) -> Result<LastDay, Problem> {
+    let Day { date, ends, .. } = Day::parse(text, zone)?;
+    Ok(LastDay { date: (date.year() as u16, date.month() as u8, date.day() as u8), ends })
 }
 
 #[cfg(test)]
@@ -204,7 +194,7 @@ mod tests {
         assert!(checked(json!({"last_selling_day": "2027-05-31"}), None).is_ok());
         let past = json!({"last_selling_day": "2026-06-30"});
         assert!(checked(past.clone(), None).is_err());
-        let last_selling_day = parse_day("2026-06-30", &TimeZone::UTC);
+        let last_selling_day = parse_day("2026-06-30", &TimeZone::UTC).ok();
         let present = Terms { last_selling_day, ..checked(json!({}), None).ok().unwrap() };
         assert!(checked(past, Some(&present)).is_ok());
     }

@@ -16,6 +16,7 @@ use kestrel_node::api::Problem;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::days::{self, Day};
 use super::exports::{CSV, may_export, parts};
 use super::plan::Judge;
 use super::{Console, SLICE, aside};
@@ -28,6 +29,10 @@ pub(super) struct Period {
     from: u64,
     /// The first second that is left out.
     until: Option<u64>,
+    /// In place of `from`, a day such as `2027-06-01` in the time zone of the agency's notice, or else in UTC.
+    first_day: Option<String>,
+    /// The same in place of `until`. That day is included.
+    last_day: Option<String>,
 }
 
 /// The last hundred files that programmes have been asked to pay
@@ -90,9 +95,16 @@ pub(super) async fn report(
 ))]
 pub(super) async fn statement(
     State(console): State<Arc<Console>>,
-    Query(Period { from, until }): Query<Period>,
+    Query(Period { mut from, mut until, first_day, last_day }): Query<Period>,
 ) -> Result<impl IntoResponse, Problem> {
     console.record_closings().await?;
+    let zone = console.handle.with(|device| days::time_zone(device)).await?;
+    if let Some(day) = first_day {
+        from = u64::from(Day::parse(&day, &zone)?.begins) * 60;
+    }
+    if let Some(day) = last_day {
+        until = Some(u64::from(Day::parse(&day, &zone)?.ends) * 60);
+    }
     let period = from..until.unwrap_or(u64::MAX);
     if period.is_empty() {
         return Err(super::refuse("the period must end after it begins", "bad-period"));
