@@ -48,7 +48,6 @@ test("a notice takes two people, and a stall reads it in three languages", async
   await office.carryList(kiosk.page);
   await office.mint("1000", "Appeal");
   await office.checkRound("May", "20", "0");
-  agree(desk);
   await click(desk, /^Pay .?40\.00/);
   await until(async () => (await payer.node.call("wallet")).money.final === 2000);
 

@@ -7,7 +7,7 @@ A month after the ledger had been switched off, a stall was still told to hand o
 | How it spreads | A field of the ledger's answers; the whole notice on each new link; or a version on each link, and the notice on request | The last. The first grows with the phones, and stops with the uplink. The second would add up to 2 KB to the start of every link, which is what fails on slow radios. |
 | Which of two wins | A counter; the clock; or the larger of both | The larger. With a counter alone, an agency on an old disk loses to a notice that only a cut-off valley still holds. With the clock alone, one that starts in 1970 can never replace anything. |
 | An approval that is carried out again after a restart | A new serial number, or the first attempt's | The first attempt's, so that it cannot undo a later notice. |
-| In the voucher's QR code | All of it, or all but the text | The signature covers a hash of the text. By the layout, 400 Arabic letters would add 1,600 characters to a code of about 450. Without them the notice adds about 270. |
+| In the voucher's QR code | All of it, or all but the text | The signature covers a hash of the text. By the layout, 400 Arabic letters would add 1,600 characters to a code of 570. Without them the notice adds 240 (measured, with one last day). |
 | Which sales are late | All once the day is over; by the payer's date; or by their arrival | By arrival. The first turns a stall's whole history Risky, and a payer chooses her date. Once selling has ended an arrival is dated no earlier than the end, so a stall in 1970 gains nothing by having its clock set. |
 | Whose clock ends the day | The stall's, the ledger's, a kiosk's, or the notice's own date | The stall's or the ledger's. A kiosk must not be able to close a market. The notice's date was dropped: one that is signed on a clock in the future would stop a cut-off valley until the next boat. |
 | A clock that goes back | Follow it, or never reopen | Reopen only for a clock that is no more than a day before the notice's date. Following it reopens the market after each flat battery. Never reopening makes one wrong setting permanent. |

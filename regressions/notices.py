@@ -118,7 +118,7 @@ def kiosk_or_an_old_disk_undoes_a_notice(binary: Path, trigger: bool) -> tuple[b
         announce(office, "--text", "Rice on Friday")
         office.ok("key", "new", "--key", "late.key")
         code = done(office, "POST enrolments", {"key": office.public("late")}, "kiosk").json()["code"]
-        office.ok("key", "accept", code.upper(), *NET, "--key", "late.key")
+        office.ok("key", "accept", code, *NET, "--key", "late.key")
         office.start("late", "--light")
         seen = [office.get(name, "wallet")["notice"] for name in ("kiosk", "late")]
         said = [(notice["last_selling_day"], notice["text"]) for notice in seen]
