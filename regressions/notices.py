@@ -74,7 +74,8 @@ def stall_sells_for_money_that_nobody_will_cash(binary: Path, trigger: bool) -> 
         office.start("stall", "--light", near="kiosk")
         advice, said = advice_on(office, office.pay("payer", "stall", 900)), office.ok("notice", "--data", "stall")
         is_told = has_ended == ("which is over" in said) == trigger
-        return is_told and advice == ("risky" if trigger else "accept"), f"the advice is {advice}, and she reads: {said}"
+        is_well = is_told and advice == ("risky" if trigger else "accept")
+        return is_well, f"the advice is {advice}, and she reads: {said}"
 
 
 @case
@@ -101,7 +102,7 @@ def notice_raises_a_chosen_or_a_restored_limit(binary: Path, trigger: bool) -> t
 
 @case
 def kiosk_or_an_old_disk_undoes_a_notice(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A kiosk tries to sign one. The agency's folder and its copy go back to before the last day was set, and it changes the text."""
+    """A kiosk tries to sign one. The agency is restored to before it set the last day, and changes the text."""
     with Programme(binary) as office:
         announce(office, "--currency", "BDT", "--time-zone", ZONE)
         office.stop("agency")

@@ -279,6 +279,10 @@ fn the_description_of_the_console_is_true() {
     api.post("enrolments", json!({ "key": cheat }), 422);
     api.post("mints", json!({ "name": "one", "amount": 70 }), 200);
     api.post("mints", json!({ "name": " ", "amount": 70 }), 422);
+    let notice = |zone| json!({ "currency": "KES", "time_zone": zone, "last_selling_day": "2999-01-01" });
+    api.check(api.request("put /v1/notice").json(&notice("Nairobi")), 422);
+    let signed = api.check(api.request("put /v1/notice").json(&notice("Africa/Nairobi")), 200);
+    assert_eq!(api.get("notice", 200)["notice"], signed["notice"]);
     api.post("programmes", json!({ "name": "May" }), 200);
     api.post("programmes", json!({ "name": "May." }), 422);
     assert_eq!(api.get("programmes", 200)["programmes"][0]["name"], "May");
