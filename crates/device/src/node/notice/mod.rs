@@ -143,7 +143,12 @@ impl<D: Disk> Node<D> {
         }
     }
 
-    pub(crate) fn hear_notice(&mut self, cx: &mut Context<D>, peer: Peer, message: NoticeMessage) -> Result<(), Offence> {
+    pub(crate) fn hear_notice(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        message: NoticeMessage,
+    ) -> Result<(), Offence> {
         let ours = self.notices.version();
         let link = self.notices.links.entry(peer).or_default();
         match message {
