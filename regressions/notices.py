@@ -56,8 +56,8 @@ def first_sale_in_taka_is_risky(binary: Path, trigger: bool) -> tuple[bool, str]
 
 @case
 def stall_sells_for_money_that_nobody_will_cash(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The agency ends the programme, and is switched off with the ledger. The stall's folder is then put back to before the
-    notice. In the control the last day is yet to come."""
+    """The agency ends the programme, and is switched off with the ledger. The stall's folder then loses the notice.
+    In the control the last day is yet to come."""
     with Programme(binary) as office:
         register(office, "payer")
         register(office, "stall", bank="111")
