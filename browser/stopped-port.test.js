@@ -101,6 +101,16 @@ describe("a program on a stopped node's port", { concurrency: AT_ONCE }, () => {
     await openLink(page, resident);
   });
 
+  test("expected to fail: gets no token by a service worker if the owner puts the API's address into her link", async (t) => {
+    const { resident, page } = await stopped(t);
+    await squat(resident, () => page.goto(`http://${resident.at}/`).then(() => installWorker(page)), WORKER);
+    await page.goto("about:blank");
+    await page.goto(`http://${resident.at}/#token=${resident.token}`);
+    await sees(page, "body", "mine");
+    const exposed = await page.evaluate(() => location.hash);
+    assert.throws(() => assert.ok(!exposed.includes(resident.token)));
+  });
+
   for (const address of ["127.0.0.1", "another loopback address"]) {
     test(`gets no token by a service worker at the API's address, on ${address}`, async (t) => {
       const rig = new Rig(t);

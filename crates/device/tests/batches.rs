@@ -300,6 +300,42 @@ fn the_owner_can_count_a_payment_dated_by_the_day_after_a_restart() {
     assert_eq!(KINDS.map(|kinds| sale_across_a_restart(kinds, true)), [(Advice::Risky, true); 4]);
 }
 
+/// Expected to fail: the next test gives the stall the same disk, and must not be told this.
+#[test]
+#[should_panic(expected = "an honest payment is Risky")]
+fn a_payment_dated_by_the_day_is_accepted_after_a_restart() {
+    assert_eq!(sale_across_a_restart(KINDS[1], true).0, Advice::Accept, "an honest payment is Risky");
+}
+
+#[test]
+fn a_disk_from_while_a_request_was_open_does_not_serve_its_payment_again() {
+    for kinds in KINDS {
+        let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
+        let (order, day) = (mesh.order(STALL, 30), mesh[STALL].day_to_offer().unwrap());
+        let name = RequestName::of_key(b"sale");
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(name);
+        mesh[payer].note_offered_day(order.to, name, day);
+        let disk = mesh.backup(STALL);
+        mesh.within(6, |mesh| mesh[payer].pay_request(&order, None, Some(name)).is_ok());
+        let send = mesh[payer].pay(&order).unwrap();
+        mesh.wait(3);
+        assert_eq!(advice(&mut mesh, &send), Advice::Accept);
+
+        // The payer stays away until she has caught up, as an honest one who had yet to pay would.
+        mesh.cut_off(payer);
+        mesh.lose_disk(other);
+        mesh.start_from(STALL, disk);
+        mesh.chain(&[GATEWAY, STALL]);
+        mesh.within(130, |mesh| mesh[STALL].may_sign());
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(name);
+        mesh.join(payer, STALL);
+        mesh.within(70, |mesh| mesh.is_claimed(STALL, &send));
+        assert_eq!(advice(&mut mesh, &send), Advice::Risky, "{kinds}");
+    }
+}
+
 #[test]
 fn control_a_request_for_the_exact_minute_is_answered_after_a_restart() {
     assert_eq!(KINDS.map(|kinds| sale_across_a_restart(kinds, false)), [(Advice::Accept, true); 4]);
