@@ -88,6 +88,7 @@ test("a restarted phone catches up, pays and gets its receipt through cameras al
   await sees(till, "main", "It is not a payment");
   await tap(purse, "Scan their answer");
   await sees(purse, ".part.final", "50.00");
+  await sees(purse, ".note.good", "Their answer has reached this phone");
   await resident.ready();
 
   await tap(till, "Next");

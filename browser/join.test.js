@@ -111,6 +111,9 @@ test("a restart shows the same words, and a wallet that was made by mistake can 
 
   const { key } = await node.call("join");
   await click(page, "Start again");
+  await sees(page, ".note", "you need its 24 words");
+  assert.deepEqual((await node.call("join")).key, key);
+  await click(page, "Yes, leave this wallet");
   await sees(page, "button", "I have my 24 words");
   assert.ok(existsSync(join(office.rig.dir, `amal/key.${key.address}`)));
   assert.notDeepEqual(await office.makeKey(page), written);

@@ -21,6 +21,22 @@ export async function market(t, kind = {}) {
   return { rig, gateway, stall, resident, till: await rig.open(stall.link, NARROW) };
 }
 
+/** A stall and a resident on empty light wallets, with a link between them. */
+export async function lightPair(t) {
+  const rig = new Rig(t);
+  rig.forge(GRANTS, [1, 2, 3]);
+  const stall = await rig.phone(2, LIGHT);
+  return { rig, stall, resident: await rig.phone(1, { ...LIGHT, peers: [stall] }) };
+}
+
+/** Starts the ledger and a gateway, and waits until these phones have caught up there. */
+export async function openRoad(rig, phones) {
+  const ledger = await rig.ledger();
+  const gateway = await rig.phone(3, { peers: [ledger, ...phones] });
+  await Promise.all(phones.map((phone) => phone.ready()));
+  return { ledger, gateway };
+}
+
 /** Returns the text of the code. */
 export async function ask(till, amount) {
   await tap(till, /Get paid|Next customer/);
@@ -33,4 +49,10 @@ export async function paste(purse, code) {
   await tap(purse, /^Pay$/);
   await purse.getByLabel("Or paste a code").fill(code);
   await tap(purse, "Next");
+}
+
+/** The stall asks for an amount, and the resident pays it. */
+export async function buy(till, purse, amount) {
+  await paste(purse, await ask(till, amount));
+  await purse.locator("button.sign:enabled").tap();
 }

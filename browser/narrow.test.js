@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { LIGHT, NARROW, ask, market, paste } from "./market.js";
-import { AT_ONCE, sees } from "./rig.js";
+import { AT_ONCE, sees, shot } from "./rig.js";
 
 describe("at 320 px", { concurrency: AT_ONCE }, () => {
   test("no button covers the owner's name", async (t) => {
@@ -15,6 +15,20 @@ describe("at 320 px", { concurrency: AT_ONCE }, () => {
         const { x, width } = await button.boundingBox();
         assert.ok(x + width <= name.x || name.x + name.width <= x, locale);
       }
+    }
+  });
+
+  test("the owner's name takes two lines at most, with large text too, and her other screens come before her payments", async (t) => {
+    const { rig, stall } = await market(t, LIGHT);
+    for (const [locale, size] of [["en-GB", "100%"], ["en-GB", "200%"], ["fr", "150%"], ["ar", "200%"]]) {
+      const page = await rig.open(stall.link, { ...NARROW, locale });
+      await sees(page, ".history li.in");
+      await page.evaluate((size) => void (document.documentElement.style.fontSize = size), size);
+      const lines = await page.locator("header .person bdi").evaluate((name) => name.offsetHeight / parseFloat(getComputedStyle(name).fontSize));
+      assert.ok(lines < 3.5, `${locale} at ${size}`);
+      const [links, history] = await Promise.all(["nav.more", ".history"].map((it) => page.locator(it).boundingBox()));
+      assert.ok(links.y < history.y);
+      if (size === "100%") await shot(page, "home-narrow");
     }
   });
 

@@ -1,19 +1,12 @@
 // What a stall's page says while she waits for a payment to become final.
 
 import { test } from "node:test";
-import { PHONE, Rig, sees, shot, tap } from "./rig.js";
-
-const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+import { buy, lightPair, openRoad } from "./market.js";
+import { PHONE, sees, shot } from "./rig.js";
 
 test("while a sale waits, the page says why and for how long at most, in each language", async (t) => {
-  const rig = new Rig(t);
-  rig.forge([1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`), [1, 2, 3]);
-  const light = { side: null, flags: ["--light"] };
-  const stall = await rig.phone(2, light);
-  const resident = await rig.phone(1, { ...light, peers: [stall] });
-  const ledger = await rig.ledger();
-  await rig.phone(3, { peers: [ledger, stall, resident] });
-  await Promise.all([stall.ready(), resident.ready()]);
+  const { rig, stall, resident } = await lightPair(t);
+  const { ledger } = await openRoad(rig, [stall, resident]);
   const purse = await rig.open(resident.link);
   const pages = await Promise.all(["en-GB", "fr", "ar"].map((locale) => rig.open(stall.link, { ...PHONE, locale })));
   const [till] = pages;
@@ -22,14 +15,7 @@ test("while a sale waits, the page says why and for how long at most, in each la
 
   // The ledger stays in reach, and can sign nothing.
   for (const notary of rig.notaries) notary.kill("SIGKILL");
-  await tap(till, "Get paid");
-  await till.getByLabel("How much?").fill("3.00");
-  await tap(till, "Show my code");
-  await till.locator(".qr").waitFor();
-  await tap(purse, /^Pay$/);
-  await purse.getByLabel("Or paste a code").fill(await till.locator(".request").innerText());
-  await tap(purse, "Next");
-  await purse.locator("button.sign:enabled").tap();
+  await buy(till, purse, "3.00");
   await Promise.all(pages.slice(1).map((page) => page.locator(".history a").first().filter({ hasText: /3[.,٫]00|٣/ }).tap()));
   await allSee(/make it final.*\W[1-6]0\W+seconds at most/, /rende définitif.*\W[1-6]0\W+secondes au plus/, /نهائية.*([1-6]0|[١-٦]٠).*على الأكثر/);
   await shot(till, "waiting-for-finality");

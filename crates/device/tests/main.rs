@@ -15,6 +15,7 @@ mod merge;
 mod notes;
 mod notice;
 mod own_chain;
+mod refunds;
 mod rig;
 mod roots;
 mod sales;

@@ -82,6 +82,11 @@ impl Purpose {
         matches!(purpose, None | Some(Self::Refunds(_)))
     }
 
+    /// The sale that a refund names.
+    pub fn refunded_sale(self) -> Option<BlockId> {
+        if let Self::Refunds(sale) = self { Some(sale) } else { None }
+    }
+
     /// The lost send that a discharge, a waiver or a ruling is about.
     pub fn declared_loser(&self) -> Option<BlockId> {
         match self {

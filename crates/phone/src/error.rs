@@ -4,6 +4,7 @@ use std::io;
 
 use kestrel_wallet::Refusal;
 
+use crate::calls::takings::MOST_BOUNDS;
 use crate::{BadCode, PinRefusal, Stopped};
 
 const NOT_DURABLE: &str = "the disk is full, so this device cannot record what has become final; free some room";
@@ -55,6 +56,9 @@ pub enum Error {
     /// That cursor belongs to an earlier history.
     #[error("the history has begun again since that page, as after a restart: start from the first page")]
     StaleCursor,
+    /// Those are not the bounds of periods to add up.
+    #[error("give 2 to {MOST_BOUNDS} times in rising order, in seconds since 1970 and to the minute")]
+    BadPeriods,
     /// That payment is not among the request's new arrivals.
     #[error("that payment may be an old one, or has answered another request")]
     NotAnAnswer,

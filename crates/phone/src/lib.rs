@@ -52,6 +52,7 @@ pub use calls::pin::{LockedOrder, PinAuthority, PinRefusal};
 pub use calls::request::Request;
 pub use calls::serving::{ServedBefore, Serving, UnfinishedSale};
 pub use calls::standings::{FlaggedAccounts, Standing};
+pub use calls::takings::{PeriodTakings, TakingsReport};
 pub use calls::till::{Arrival, OpenRequest, UncheckedArrival};
 pub use calls::wait::Awaited;
 pub use code::BadCode;

@@ -186,6 +186,16 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub repays: Option<BlockId>,
+    /// If it is a refund, the id of the sale that it names. It then buys nothing.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub refunds: Option<BlockId>,
+    /// If it is a sale that the owner has refunded, the id of that refund.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub refund: Option<BlockId>,
+    /// Whether it is a final sale that the owner has not refunded. See `POST /v1/history/{id}/refund`.
+    pub refundable: bool,
     /// The payer's clock, in seconds since 1970. A mint has none.
     pub time: Option<u64>,
     /// Whether only the day of `time` is known, in UTC. The send is dated by the day, and this device lacks its note.
@@ -253,7 +263,7 @@ pub struct HistoryEntry {
     /// Unless its check has passed, the date of the oldest proof that it rests on, in seconds since 1970, if it has one.
     pub proof_time: Option<u64>,
     /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`. It is `earlier`
-    /// for a final payment that she claimed before a change of role, which is safe and buys nothing now.
+    /// for a final payment that she claimed before a change of role, which is safe and buys nothing now. It is `refuse` for a sale that she has refunded.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub advice: Option<Advice>,
@@ -323,6 +333,14 @@ impl<'a> View<'a> {
     pub fn behind_stand_in(&self, id: &BlockId) -> Option<Lookup> {
         let judgement = self.device.payment_behind_stand_in(id)?;
         Some(if judgement.is_final { Lookup::Found(judgement) } else { Lookup::Pending })
+    }
+
+    /// Whether the history may lack payments that came from this minute on.
+    pub fn may_lack_incomes_from(&self, minute: u32) -> bool {
+        let Some(wallet) = self.device.owners_wallet() else { return false };
+        // It forgets its oldest settled incomes first.
+        let has_forgotten = wallet.has_history_overflowed() && !self.page.has_settled_income_before(minute);
+        has_forgotten || wallet.is_refilling_history() || !self.undecided().is_empty()
     }
 
     /// How many blocks a full node has dropped under a new ledger key.
@@ -435,7 +453,7 @@ impl<'a> View<'a> {
         if state.stage() == Stage::Rejected && self.device.awaits_decision(&id) {
             undecided = cents.saturating_sub(state.moved + state.owing.owed + state.owing.repaid);
         }
-        let is_live_income = direction == Direction::In && state.stage() != Stage::Rejected;
+        let is_live_income = direction == Direction::In && state.stage() != Stage::Rejected && row.refund.is_none();
         let seconds = |minute| u64::from(minute) * 60;
         let arrived = self.device.owner().and_then(|owner| owner.arrived(&id));
         Ok(HistoryEntry {
@@ -454,9 +472,12 @@ impl<'a> View<'a> {
             undecided,
             has_flipped: row.has_flipped,
             repays,
+            refunds: row.refunds,
+            refund: row.refund,
+            refundable: row.is_refundable,
             time: self.time_of(&row),
             day_only: row.day.is_some() && self.device.note(&id).is_none(),
-            arrived: arrived.filter(|it| !it.was_catching_up).and_then(|it| it.minute).map(seconds),
+            arrived: arrived.and_then(|it| it.date()).map(seconds),
             stage: if is_unknown { Stage::Provisional } else { state.stage() },
             verdict: if is_unknown || self.device.has_lost_verdict(&id) { None } else { Some(proved) },
             shown: if is_unknown { Verdict::Waiting } else { state.status.verdict },

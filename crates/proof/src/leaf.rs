@@ -51,11 +51,12 @@ const CLOSED: u64 = Amount::MOST + 1;
 /// The same bit in [`Unclaimed::moved`] says that a [`Detail`] follows, so other sends keep their bytes too.
 const HAS_DETAIL: u64 = CLOSED;
 
-/// What few unclaimed sends have. No send has both, since a repayment with a due date is inadmissible.
+/// What few unclaimed sends have. A repayment with a due date is inadmissible, and a refund with one is listed as no refund.
 #[derive(Serialize, Deserialize)]
 enum Detail {
     Repays { send: BlockId, face: Amount },
     Due(u32),
+    Refunds(BlockId),
 }
 
 /// A final send that its payee may still claim.
@@ -69,8 +70,8 @@ pub struct Unclaimed {
     pub minute: u32,
     /// What it moved. If that is less than the amount, it is `unfunded`.
     pub moved: u64,
-    /// Its purpose, if that is [`Purpose::Repays`]. A payee who has only this leaf must not take a repayment for a sale.
-    pub repays: Option<Purpose>,
+    /// Its purpose, if it is a repayment or a refund. A payee who has only this leaf must not take either for a sale.
+    pub purpose: Option<Purpose>,
     /// Its due date, if it has one.
     pub due: Option<u32>,
 }
@@ -194,8 +195,9 @@ impl<'de> Deserialize<'de> for Leaf {
 
 impl Serialize for Unclaimed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let detail = match self.repays {
+        let detail = match self.purpose {
             Some(Purpose::Repays { send, face }) => Some(Detail::Repays { send, face }),
+            Some(Purpose::Refunds(sale)) => Some(Detail::Refunds(sale)),
             _ => self.due.map(Detail::Due),
         };
         let mut fields = serializer.serialize_struct("Unclaimed", 4 + usize::from(detail.is_some()))?;
@@ -233,14 +235,15 @@ impl<'de> Visitor<'de> for UnclaimedVisitor {
         let amount = fields.next_element()?.ok_or_else(|| missing("amount"))?;
         let minute = fields.next_element()?.ok_or_else(|| missing("minute"))?;
         let moved: u64 = fields.next_element()?.ok_or_else(|| missing("moved"))?;
-        let (mut repays, mut due) = (None, None);
+        let (mut purpose, mut due) = (None, None);
         if moved & HAS_DETAIL != 0 {
             match fields.next_element()?.ok_or_else(|| missing("detail"))? {
-                Detail::Repays { send, face } => repays = Some(Purpose::Repays { send, face }),
+                Detail::Repays { send, face } => purpose = Some(Purpose::Repays { send, face }),
+                Detail::Refunds(sale) => purpose = Some(Purpose::Refunds(sale)),
                 Detail::Due(minute) => due = Some(minute),
             }
         }
-        Ok(Unclaimed { send, amount, minute, moved: moved & !HAS_DETAIL, repays, due })
+        Ok(Unclaimed { send, amount, minute, moved: moved & !HAS_DETAIL, purpose, due })
     }
 }
 

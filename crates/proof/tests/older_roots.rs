@@ -313,7 +313,7 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
                 amount,
                 minute,
                 moved: lattice.moved(at),
-                repays,
+                purpose: repays,
                 due: lattice.due(at),
             });
         }

@@ -1,7 +1,7 @@
 //! Order tags, due dates and purposes in evidence and leaves.
 
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Run, Verdict};
+use kestrel_lattice::{Purpose, Run, Verdict};
 use kestrel_proof::{Builder, Evidence, FullProver, PackedEvidence, PartialLattice, State, StateRoot};
 
 #[test]
@@ -34,7 +34,9 @@ fn a_leaf_keeps_a_due_date_and_the_send_is_final_all_the_same() {
     let leaf = &wallet.leaves(&payee).next().unwrap().leaf;
     for send in &sends {
         let listed = leaf.unclaimed.items().find(|item| item.send == *send).unwrap();
-        assert_eq!((listed.due, listed.repays), (town.lattice.due(town.at(send)), None));
+        assert_eq!(listed.due, town.lattice.due(town.at(send)));
+        let is_refund = matches!(town.lattice.purpose(town.at(send)), Some(Purpose::Refunds(_)));
+        assert_eq!(listed.purpose, town.lattice.purpose(town.at(send)).filter(|_| is_refund && listed.due.is_none()));
         let judgement = wallet.judge_payment(&payee, send);
         assert_eq!((judgement.verdict, judgement.moved, judgement.is_final), (Verdict::Applied, 1, true));
     }

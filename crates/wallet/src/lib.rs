@@ -14,6 +14,8 @@
 //! | [`succession`] | Which accounts share their money through closings? |
 //! | [`note`] | Which request is a payment for, and what did its payer say? |
 //! | `owner::repaying` | What does she owe, and what should she repay now? |
+//! | `owner::refunding` | May she give back the price of a sale, and has she? |
+//! | [`takings`] | What have customers paid her each day? |
 //! | `claims` | Which payments to her should she claim? |
 //! | `witness` | Whom does she ask for a receipt, and when does a witness give one? |
 //! | [`provenance`] | Where does a payment's money come from? |
@@ -45,6 +47,7 @@ pub mod provenance;
 mod readiness;
 pub mod sealed_note;
 pub mod succession;
+pub mod takings;
 mod view;
 mod witness;
 

@@ -134,6 +134,15 @@ pub enum Refusal {
     /// Only a payment to the owner that has lost for good can be waived or contested.
     #[error("that is no purchase from this wallet's owner that has lost for good; nothing was changed")]
     NoLostIncome,
+    /// Only a customer's payment to the owner can be refunded.
+    #[error("that is no purchase from this wallet's owner that has gone through; nothing was paid")]
+    NoSale,
+    /// A refund of money that can still flip would turn a losing payment into a real one.
+    #[error("that sale can be refunded only once it is final; nothing was paid")]
+    SaleNotFinal,
+    /// The owner has signed this refund of the sale. If it is rejected, her wallet repays it.
+    #[error("that sale has been refunded already, in {0}; nothing was paid now")]
+    AlreadyRefunded(BlockId),
 }
 
 #[derive(Default)]
@@ -259,10 +268,10 @@ impl Orders {
 }
 
 /// All that a retry shares with a payment. A debt may be repaid in parts, so a repayment counts by its face amount.
-/// No client has ordered a declaration, or a return, which names a send of its own payee's.
+/// No order with a key signs a declaration, a refund, or a return, which names a send of its own payee's.
 fn price_of(payment: &Payment) -> Option<(Address, Amount)> {
     match payment.repays {
-        _ if payment.is_discharge => None,
+        _ if payment.is_discharge || payment.refunds.is_some() => None,
         Some(repays) if repays.send.account == payment.payee => None,
         Some(repays) => Some((payment.payee, repays.face)),
         None => Some((payment.payee, payment.amount)),

@@ -10,6 +10,7 @@ use crate::advice::{Advice, Facts};
 use crate::claims::is_safe_to_claim;
 use crate::history::{Direction, History, LostCents, Money, Stage, State};
 use crate::owner::day_of;
+use crate::takings::{self, Takings};
 use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
 /// How much the owner will risk on provisional money, in cents.
@@ -83,11 +84,17 @@ pub struct Row {
     pub day: Option<Day>,
     /// The rejected send that it makes good, if it is a repayment.
     pub repays: Option<BlockId>,
+    /// The sale whose price it gives back, if it is a refund.
+    pub refunds: Option<BlockId>,
+    /// If it is a sale that the owner has refunded, that refund.
+    pub refund: Option<BlockId>,
+    /// Whether it is a sale that she may refund.
+    pub is_refundable: bool,
     /// How it stands.
     pub state: State,
     /// Whether it has gone from applied to rejected, or back, since the history was first looked at in this run.
     pub has_flipped: bool,
-    /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A repayment buys
+    /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A repayment or a refund buys
     /// nothing, so it has none unless it is rejected.
     pub advice: Option<(Trace, Advice)>,
     /// Whether the wallet has left it unclaimed because it is risky, and [`Owner::claim_anyway`] is the owner's choice.
@@ -190,6 +197,16 @@ impl<'a> Page<'a> {
         })
     }
 
+    /// See [`Takings`].
+    pub fn takings(&self, bounds: &[u32]) -> Vec<Takings> {
+        takings::by_period(self.owner, &*self.view, bounds)
+    }
+
+    /// Whether the history still has a final payment to her that came before a minute.
+    pub fn has_settled_income_before(&self, minute: u32) -> bool {
+        takings::has_settled_income_before(self.owner, &*self.view, minute)
+    }
+
     /// The number of a payment, if it is in the history.
     pub fn number_of(&self, id: &BlockId) -> Option<u32> {
         self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
@@ -234,14 +251,16 @@ impl<'a> Page<'a> {
         let (entry, id) = (self.history().entries()[&number], self.view.id_of(number));
         let payment = self.view.listed(number).expect("the history has just been reviewed");
         let (state, repays) = (self.state(number), payment.repays.map(|repays| repays.send));
+        let is_purchase = repays.is_none() && payment.refunds.is_none();
+        let refund = self.owner.refund_of(&*self.view, &id);
         let advice = match entry.direction {
-            Direction::In if repays.is_none() || state.stage() == Stage::Rejected => Some(self.advise(&id, &state)),
+            Direction::In if refund.is_some() => Some((self.owner.trace(&*self.view, &id), Advice::Refuse)),
+            Direction::In if is_purchase || state.stage() == Stage::Rejected => Some(self.advise(&id, &state)),
             Direction::In | Direction::Out | Direction::Mint => None,
         };
         let is_her_choice = advice.is_some_and(|(trace, _)| is_owners_choice(&trace));
         let is_withheld = is_her_choice && state.moved > 0 && !state.claimed && self.owner.is_withheld(&id);
-        let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
-        let minute = if repays.is_some() { None } else { minute };
+        let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, entry.minute);
         Row {
             id,
             number,
@@ -252,6 +271,9 @@ impl<'a> Page<'a> {
             minute,
             day: day_of(&*self.view, &payment),
             repays,
+            refunds: payment.refunds,
+            refund,
+            is_refundable: refund.is_none() && self.owner.check_refundable(&*self.view, &payment).is_ok(),
             state,
             has_flipped: entry.flipped > 0,
             advice,

@@ -131,6 +131,7 @@ forward! {
     fn is_paid_unchecked(&self, order: &Order) -> bool = wallet(node, cx);
     fn claim_anyway(&mut self, send: BlockId) -> Result<BlockId, Refusal> = wallet(node, cx);
     fn repay(&mut self, send: &BlockId) -> Result<BlockId, Refusal> = wallet(node, cx);
+    fn refund(&mut self, sale: &BlockId, minute: u32) -> Result<BlockId, Refusal> = wallet(node, cx);
     fn decline_debt(&mut self, send: &BlockId) -> Result<(), Refusal> = wallet(node, cx);
     fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> = wallet(node);
     fn check_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<(), Refusal> = wallet(node);

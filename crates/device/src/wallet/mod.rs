@@ -14,6 +14,7 @@ pub(crate) mod notes;
 pub(crate) mod order_tags;
 pub(crate) mod own_chain;
 pub(crate) mod paying;
+mod refunding;
 pub(crate) mod requests;
 pub(crate) mod role_change;
 pub(crate) mod sales;

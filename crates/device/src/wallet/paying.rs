@@ -119,17 +119,32 @@ impl<D: Disk> Wallet<D> {
         if let Some(sale) = &sale {
             self.check_sale(node, order, earlier, sale)?;
         }
+        self.repay_first(node, cx)?;
+        self.check_distinct(node, order, earlier)?;
+        let offered = self.day_offered_by(order.to, request);
+        self.sign_order(node, cx, order, sale, |owner, view| owner.pay(view, &owner.date(view, order, offered)))
+    }
+
+    /// What is due goes before any order.
+    pub(crate) fn repay_first(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> Result<(), Refusal> {
         if self.is_owner_closed(node) {
             return Err(Refusal::Closed);
         }
-        if self.repay_due(node, cx) {
-            return Err(Refusal::Checking);
-        }
-        self.check_distinct(node, order, earlier)?;
+        if self.repay_due(node, cx) { Err(Refusal::Checking) } else { Ok(()) }
+    }
+
+    /// Signs the send that the owner proposes for an order, once its money is claimed and its payee can take it.
+    pub(crate) fn sign_order(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        order: &Order,
+        sale: Option<Sale>,
+        propose: impl FnOnce(&Owner, &dyn View) -> Result<LogEntry, Refusal>,
+    ) -> Result<BlockId, Refusal> {
         self.look_up_payee(node, cx, order.to);
         self.claim_batch_for(node, cx, order)?;
-        let offered = self.day_offered_by(order.to, request);
-        let entry = match self.propose(node, |owner, view| owner.pay(view, &owner.date(view, order, offered))) {
+        let entry = match self.propose(node, propose) {
             // She may have been shown more money, on a lost disk or in the other role.
             Err(Refusal::TooLittle { .. }) if !self.has_compared(node, cx) => return Err(Refusal::NotReady),
             Err(Refusal::CheckingPayee) if node.is_look_up_stalled(cx, &order.to) => return Err(Refusal::NotReady),

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish};
 use kestrel_node::files;
-use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder, Response};
+use reqwest::{Method, StatusCode};
 use serde_json::Value;
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
+const WAIT_FOR_START: Duration = Duration::from_secs(5);
 
 /// A running node's HTTP API.
 pub struct Api {
@@ -81,6 +82,23 @@ impl Api {
 
     fn silence(&self) -> String {
         format!("the node of {} does not answer at {}: is it running?", self.data.display(), self.address)
+    }
+}
+
+/// The link to a node's page. A node that is starting has yet to replace its last run's token, so this waits a moment for that.
+pub fn current_page(data: &Path) -> Result<String> {
+    let deadline = Instant::now() + WAIT_FOR_START;
+    loop {
+        let api = Api::of(data)?;
+        let answer = api.request(Method::GET, "nearby").timeout(WAIT_FOR_START).send();
+        if answer.is_ok_and(|answer| answer.status() != StatusCode::UNAUTHORIZED) {
+            return api.page();
+        }
+        if Instant::now() >= deadline {
+            eprintln!("Warning: {} Each start has a new link.", api.silence());
+            return api.page();
+        }
+        std::thread::sleep(ASK_AGAIN);
     }
 }
 

@@ -1,7 +1,8 @@
-//! `kestrel pay`, `balance`, `history`, `claim`, `debts`, `repay`, `overrule`, `standing`, `status` and `page`: a running node, from a terminal or a script.
+//! `kestrel pay`, `balance`, `history`, `claim`, `takings`, `refund`, `debts`, `repay`, `overrule`, `standing`, `status` and `page`: a running node, from a terminal or a script.
 
 pub mod api;
 mod debts;
+mod sales;
 pub mod words;
 
 use std::io::{IsTerminal, Write};
@@ -50,6 +51,10 @@ pub enum Command {
         #[command(flatten)]
         node: Target,
     },
+    /// Show what customers have paid a running node's account each day, and what it has refunded
+    Takings(sales::Takings),
+    /// Give a customer back the price of a final sale. It never refunds one twice
+    Refund(sales::Refund),
     /// List what a running node's account owes for rejected payments
     Debts(Target),
     /// Pay a debt that the wallet does not pay by itself. It never pays one twice
@@ -138,13 +143,15 @@ pub fn run(command: Command) -> Result<()> {
             node.report_signed(&node.ask(|api| claim(api, id, yes))?, words::claimed);
             Ok(())
         }
+        Command::Takings(takings) => sales::takings(&takings),
+        Command::Refund(refund) => sales::refund(&refund),
         Command::Debts(node) => debts::show(&node),
         Command::Repay(repay) => debts::repay(&repay),
         Command::Overrule { yes, node } => node.show(|api| overrule(api, yes), words::overruled),
         Command::Standing { address, node } => node.show(|api| standing(api, address), words::standing),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
-        Command::Page { data, console: false } => print(&Api::of(&data)?.page()?),
-        Command::Page { data, console: true } => print(&Api::of(&data)?.page()?.replacen("/?", "/console?", 1)),
+        Command::Page { data, console: false } => print(&api::current_page(&data)?),
+        Command::Page { data, console: true } => print(&api::current_page(&data)?.replacen("/?", "/console?", 1)),
     }
 }
 

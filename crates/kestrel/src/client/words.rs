@@ -150,6 +150,9 @@ pub(super) fn history(payments: &Value) -> String {
         if let Some(note) = super::debts::history_note(payment) {
             line = format!("{line}\n    {note}");
         }
+        if let Some(note) = super::sales::history_note(payment) {
+            line = format!("{line}\n    {note}");
+        }
         if payment["withheld"] != true {
             return line;
         }

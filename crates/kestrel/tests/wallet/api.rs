@@ -152,6 +152,10 @@ fn the_description_is_true() {
     assert_eq!(api.check(api.request(&format!("delete /v1/peers/{peer}")), 200)["peers"], json!([]));
     api.check(api.request("put /v1/peers/nowhere"), 422);
     assert_eq!(api.post(&format!("nearby?name=a&address={peer}&network=b"), Value::Null, 200), api.get("nearby", 200));
+    api.get("takings?bounds=0,60", 200);
+    for bounds in ["", "60", "60,60", "120,60", "0,61", "0,x", "0,6000000000000"] {
+        api.get(&format!("takings?bounds={bounds}"), 422);
+    }
     api.post("nearby?name=a&address=nowhere&network=b", Value::Null, 400);
     assert_eq!(api.get("payees", 200)[0]["with"], stall);
     assert_eq!(api.get(&format!("payees/{stall}"), 200)["complete"], true);
@@ -175,6 +179,7 @@ fn the_description_is_true() {
     examine_codes(&mut api, &Examiner::new(neighbour.clone(), town.read("stall/api-token")), &id);
     examine_claims(&mut api, &mut town, &neighbour);
     let untried = &api.untried & &examine_a_debtor().untried;
+    let untried = &untried & &examine_a_refund().untried;
     assert_eq!(&untried & &examine_a_loss()[0].untried, BTreeSet::new());
     examine_refusals(&api, &order(1));
 
@@ -183,6 +188,27 @@ fn the_description_is_true() {
         metrics.contains("\nkestrel_peers 1\n") && metrics.contains(r#"_count{route="/v1/payments",status="201"} 2"#),
         "{metrics}"
     );
+}
+
+/// The owner has made one sale, which is final.
+fn examine_a_refund() -> Examiner {
+    let mut town = Town::new();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,50,1\n0,all,1,2,5,1\n");
+    town.run("forge trace.csv net --keys 1,2 --certify 1,2 --settled-all");
+    crate::rig::copy(&town.dir.path().join("net/all"), &town.dir.path().join("customer"));
+    let stall = town.start("stall", "key = 'net/keys/2.key'\ndata = 'net/all'");
+    town.start("customer", &format!("key = 'net/keys/1.key'\ndata = 'customer'\npeer = ['{stall}']"));
+    let mut api = Examiner::new(stall, town.read("net/all/api-token"));
+    super::PATIENCE.until(|| town.json("status --config stall.toml")["may_sign"] == true);
+
+    let sale = api.get("history", 200)["payments"][0]["id"].take();
+    let path = format!("history/{}/refund", sale.as_str().unwrap());
+    let refund = api.post(&path, json!({}), 200)["id"].take();
+    assert_eq!(api.post(&path, json!({}), 409)["earlier"], refund);
+    assert_eq!(api.get("history", 200)["payments"][0]["refunds"], sale);
+    api.post("history/x/refund", json!({}), 422);
+    api
 }
 
 /// The owner has forked, and has made the same two payments on each branch. So she is asked about both losers.
@@ -235,6 +261,7 @@ fn examine_a_loss() -> [Examiner; 2] {
     stall.get(&format!("history/{grant}/contest"), 409);
     stall.post(&format!("history/{grant}/waive"), json!({}), 409);
     assert_eq!(stall.post(&format!("history/{lost}/waive"), json!({}), 200)["loss"], "waived");
+    stall.post(&format!("history/{lost}/refund"), json!({}), 409);
     [stall, agency]
 }
 

@@ -231,3 +231,17 @@ fn an_overrule_that_names_another_wait_ends_none() {
     }
     assert_eq!(overrule("ledger"), "ledger");
 }
+
+/// A node that is starting still has its last run's token in its folder.
+#[test]
+fn page_waits_for_a_token_that_the_node_accepts() {
+    let mut town = Town::new();
+    town.start("payer", "key = 'net/keys/1.key'\ndata = 'net/all'");
+    let token = town.read("net/all/api-token");
+    town.write("net/all/api-token", &"0".repeat(token.len()));
+    let page = town.command("page --data net/all").stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    town.write("net/all/api-token", &token);
+    let link = String::from_utf8(page.wait_with_output().unwrap().stdout).unwrap();
+    assert!(link.trim().ends_with(&token), "{link}");
+}

@@ -30,12 +30,13 @@ pub struct Problem {
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `not-a-code`, and those that begin with `code-`, for another phone's QR code.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
+    /// Also `no-sale`, `sale-not-final` and `already-refunded`, for a refund.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of. With `request-paid`, `over-request`
-    /// and `request-unread`, that of the last payment towards the request.
+    /// and `request-unread`, that of the last payment towards the request. With `already-refunded`, that of the refund.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     earlier: Option<Box<str>>,
@@ -108,7 +109,9 @@ impl From<Error> for Problem {
                 Self::new(StatusCode::GONE, format!("{error}; /v1/payments has its verdict")).code("left-history")
             }
             Error::NotOwnAccount => Self::new(StatusCode::NOT_FOUND, error),
-            Error::BadCursor | Error::StaleCursor | Error::BadKey => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::BadCursor | Error::StaleCursor | Error::BadKey | Error::BadPeriods => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, error)
+            }
             Error::OwnRequest => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error).code("own-code"),
             Error::NotAnAnswer => Self::new(StatusCode::CONFLICT, error),
         }
@@ -139,11 +142,15 @@ impl From<Refusal> for Problem {
             Refusal::TooLittleFinal { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little-final"),
             Refusal::NothingOwed => (StatusCode::CONFLICT, "nothing-owed"),
             Refusal::NoLostIncome => (StatusCode::CONFLICT, "no-lost-income"),
+            Refusal::NoSale => (StatusCode::CONFLICT, "no-sale"),
+            Refusal::SaleNotFinal => (StatusCode::CONFLICT, "sale-not-final"),
+            Refusal::AlreadyRefunded(_) => (StatusCode::CONFLICT, "already-refunded"),
         };
         let (earlier, number) = match refusal {
-            Refusal::MaybePaid(earlier) | Refusal::RequestPaid(earlier) | Refusal::RequestUnread(earlier) => {
-                (Some(earlier), None)
-            }
+            Refusal::MaybePaid(earlier)
+            | Refusal::AlreadyRefunded(earlier)
+            | Refusal::RequestPaid(earlier)
+            | Refusal::RequestUnread(earlier) => (Some(earlier), None),
             Refusal::OverRequest { left, earlier } => (earlier, Some(left)),
             _ => (None, None),
         };

@@ -10,9 +10,11 @@ pub mod overrule;
 pub mod pay;
 pub mod payee;
 pub mod pin;
+pub mod refund;
 pub mod request;
 pub mod serving;
 pub mod standings;
+pub mod takings;
 pub mod till;
 pub mod wait;
 

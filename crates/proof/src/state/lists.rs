@@ -201,8 +201,13 @@ fn waiting(lattice: &Lattice<impl BlockStore>, at: Ref) -> Waiting {
 
 fn unclaimed(lattice: &Lattice<impl BlockStore>, at: Ref) -> Unclaimed {
     let LocalBody::Send { amount, minute, .. } = lattice.record(at).body else { unreachable!("only sends are listed") };
-    let repays = lattice.purpose(at).filter(|purpose| matches!(purpose, Purpose::Repays { .. }));
-    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays, due: lattice.due(at) }
+    let due = lattice.due(at);
+    let purpose = match lattice.purpose(at) {
+        repays @ Some(Purpose::Repays { .. }) => repays,
+        refunds @ Some(Purpose::Refunds(_)) if due.is_none() => refunds,
+        _ => None,
+    };
+    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), purpose, due }
 }
 
 fn rejected(lattice: &Lattice<impl BlockStore>, at: Ref) -> Rejected {

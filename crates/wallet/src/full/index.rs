@@ -4,7 +4,9 @@
 //! demand, a slice at a time, from her own chain and the sends that nobody has claimed. Afterwards it looks only at new
 //! blocks.
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Purpose, Ref};
 
 use super::backlog::Backlog;
 use crate::Listing;
@@ -13,6 +15,8 @@ use crate::Listing;
 pub(super) struct Index {
     /// By its number, which is its order of arrival: each payment's send or mint.
     pub payments: Vec<Ref>,
+    /// Her refunds among those, by their sale.
+    pub refunds: BTreeMap<BlockId, Vec<Ref>>,
     /// Those of the blocks held at the first look that concern her, until they have been looked at.
     backlog: Backlog,
     /// Every other block below this has been looked at. None before the first look.
@@ -40,6 +44,9 @@ impl Index {
             let fields = lattice.fields(at);
             if fields.account == owner {
                 self.height = self.height.max(fields.seq);
+                if let Some(Purpose::Refunds(sale)) = lattice.purpose(at) {
+                    self.refunds.entry(sale).or_default().push(at);
+                }
             }
             let turn = match fields.body {
                 LocalBody::Send { .. } | LocalBody::Mint { .. } if fields.account == owner => fields.seq,

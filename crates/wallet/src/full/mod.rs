@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use inbox::Inbox;
 use index::Index;
 use kestrel_lattice::debts::{Debts, MOST_LOSERS, Owing};
-use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
+use kestrel_lattice::{
+    Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Purpose, Ref, Verdict,
+};
 use kestrel_proof::{Flag, Flags, FullProver, Judgement, Prover, Standings};
 use kestrel_sync::cap;
 pub use lag::Lag;
@@ -146,12 +148,14 @@ impl<'a, S: BlockStore> FullView<'a, S> {
         let claim =
             if claim.is_none() && payee == self.account.account { lattice.claim_while_dead(at, payee) } else { claim };
         let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
+        let purpose = lattice.purpose(at);
         Some(Payment {
             payer: lattice.address(fields.account),
             payee: lattice.address(payee),
             amount,
             minute,
-            repays: Repayment::of(lattice.purpose(at)),
+            repays: Repayment::of(purpose),
+            refunds: purpose.and_then(Purpose::refunded_sale),
             is_discharge: payee == fields.account && lattice.block(at).body.is_declaration(),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             confirmed: None,
@@ -251,6 +255,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
         };
         let losers = lattice.others(self.account.account).take(MOST_LOSERS as usize);
         losers.filter(is_lost_send).map(|at| lattice.id(at)).collect()
+    }
+
+    fn refunds_of(&self, sale: &BlockId) -> Vec<BlockId> {
+        self.account.index.refunds.get(sale).into_iter().flatten().map(|at| self.lattice.id(*at)).collect()
     }
 
     fn liabilities(&self) -> Liabilities {

@@ -85,6 +85,8 @@ pub struct Entry {
     pub direction: Direction,
     /// How much.
     pub cents: u64,
+    /// Its signer's clock. A mint or a repayment has none.
+    pub minute: Option<u32>,
     /// How it stood at the last review.
     pub state: State,
     /// For a payment to the owner, the most of it that she has had reason to count on.
@@ -242,6 +244,7 @@ impl History {
                 turn,
                 direction,
                 cents,
+                minute: if payment.repays.is_some() { None } else { payment.minute },
                 state,
                 relied_on: 0,
                 is_in_doubt: false,
@@ -251,6 +254,10 @@ impl History {
                 last_move,
             };
             self.entries.insert(number, entry);
+            let sale = payment.refunds.and_then(|sale| view.number_of(&sale));
+            if let Some(sale) = sale.and_then(|number| self.entries.get_mut(&number)) {
+                sale.changed = changed;
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! A payment with no arrival was already claimed when this log first saw it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use kestrel_lattice::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,13 @@ pub struct Arrived {
     pub minute: Option<u32>,
     /// Whether the wallet was catching up. A payment from before a lost disk would come back then.
     pub was_catching_up: bool,
+}
+
+impl Arrived {
+    /// Its minute, unless a lost disk may have had the payment long before.
+    pub fn date(&self) -> Option<u32> {
+        if self.was_catching_up { None } else { self.minute }
+    }
 }
 
 /// The answer that a screen has shown for a payment, after which the owner may have handed over the goods.
@@ -62,6 +70,12 @@ impl Owner {
     /// How a payment to her first reached this disk.
     pub fn arrived(&self, send: &BlockId) -> Option<Arrived> {
         self.incomes.arrived.get(send).copied()
+    }
+
+    /// The payments that reached her as news in these minutes of her device's clock.
+    pub(crate) fn arrivals_in(&self, minutes: Range<u32>) -> impl Iterator<Item = &BlockId> {
+        let is_within = move |arrived: &Arrived| arrived.date().is_some_and(|minute| minutes.contains(&minute));
+        self.incomes.arrived.iter().filter(move |(_, arrived)| is_within(arrived)).map(|(send, _)| send)
     }
 
     /// The number of the next arrival.

@@ -11,6 +11,7 @@ mod named;
 mod neighbours;
 mod own_claims;
 mod recoveries;
+mod refunding;
 mod repaying;
 mod retries;
 mod sales;

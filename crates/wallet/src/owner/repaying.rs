@@ -45,7 +45,7 @@ impl Owner {
         let revision = Some(view.debts_revision());
         if self.debts.as_of != revision {
             let mut liabilities = view.liabilities();
-            self.retries.review = self.review_retries(&mut liabilities);
+            self.retries.review = self.review_retries(view, &mut liabilities);
             (self.debts.liabilities, self.debts.as_of) = (liabilities, revision);
             self.debts.reviewed_seq = self.last_logged.map_or(0, |last| last.seq);
         }

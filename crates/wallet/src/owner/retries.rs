@@ -10,6 +10,7 @@ use kestrel_lattice::debts::{Liability, LiabilityKind};
 use kestrel_lattice::{BlockId, Discharge, Purpose};
 
 use super::Owner;
+use super::refunding::refund_key;
 use super::tally::{self, Evidence, Finding, Likeness};
 use crate::note::{RequestName, Sale};
 use crate::order_tag::{OrderIdentity, OrderTag};
@@ -47,6 +48,7 @@ pub(super) struct Review {
 /// What the owner knows of her orders with the payee and amount of one debt.
 struct KnownOrders<'a> {
     owner: &'a Owner,
+    view: &'a dyn View,
     debt: Liability,
     /// See [`Review::compared`].
     compared: &'a mut BTreeMap<BlockId, OrderIdentity>,
@@ -129,20 +131,20 @@ impl Owner {
     }
 
     /// Leaves a lost send due only if it is known that nothing has paid its order.
-    pub(super) fn review_retries(&self, Liabilities { list, orders, .. }: &mut Liabilities) -> Review {
+    pub(super) fn review_retries(&self, view: &dyn View, Liabilities { list, orders, .. }: &mut Liabilities) -> Review {
         let (mut review, mut by_price) = (Review::default(), BTreeMap::<_, Vec<_>>::new());
         for debt in list.iter_mut().filter(|debt| debt.may_be_retried() && debt.signed == 0) {
             by_price.entry((debt.to, debt.face)).or_default().push(debt);
         }
         for debts in by_price.into_values() {
-            self.review_price(debts, orders, &mut review);
+            self.review_price(view, debts, orders, &mut review);
         }
         review
     }
 
-    fn review_price(&self, debts: Vec<&mut Liability>, orders: &mut PaidOrders, review: &mut Review) {
+    fn review_price(&self, view: &dyn View, debts: Vec<&mut Liability>, orders: &mut PaidOrders, review: &mut Review) {
         let losers = Vec::from_iter(debts.iter().map(|debt| debt.send));
-        let mut known = KnownOrders { owner: self, debt: *debts[0], compared: &mut review.compared };
+        let mut known = KnownOrders { owner: self, view, debt: *debts[0], compared: &mut review.compared };
         let findings = tally::judge(&losers, orders, &mut known);
         if findings.losers.contains(&Finding::Doubtful) {
             let Settled { repaid, discharged } = orders.settled_like(&losers[0]);
@@ -191,9 +193,12 @@ impl KnownOrders<'_> {
     }
 
     fn order_of(&mut self, send: &BlockId) -> OrderIdentity {
-        let owner = self.owner;
+        let (owner, view) = (self.owner, self.view);
         *self.compared.entry(*send).or_insert_with(|| {
-            let logged = OrderIdentity::new(&owner.key, owner.orders.key_of(send), owner.request_of(send));
+            // A refund needs no tag, since its sale says which order it is for.
+            let of_refund = || Some(refund_key(&view.payment(send)?.refunds?).into());
+            let logged =
+                OrderIdentity::new(&owner.key, owner.orders.key_of(send).or_else(of_refund), owner.request_of(send));
             logged.or(owner.retries.learnt.get(send).copied().unwrap_or_default())
         })
     }

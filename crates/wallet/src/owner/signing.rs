@@ -105,7 +105,7 @@ impl Owner {
         }
     }
 
-    fn send(&self, view: &dyn View, order: &Order) -> Result<Block, Refusal> {
+    pub(super) fn send(&self, view: &dyn View, order: &Order) -> Result<Block, Refusal> {
         assert_eq!(self.already_paid(order), Ok(None), "one request never signs two blocks");
         let (head, balance) = (self.ready_head(view)?, view.balance());
         if !view.is_enrolled(&order.to).ok_or(Refusal::CheckingPayee)? {

@@ -74,6 +74,18 @@ export function dateOf({ time, day_only: isDayOnly, arrived }) {
 }
 
 /**
+ * The day of that, with its weekday.
+ * @param {{time: ?number, day_only?: boolean, arrived?: ?number}} payment
+ * @returns {string}
+ */
+export function dayOf({ time, day_only: isDayOnly, arrived }) {
+  const seconds = arrived ?? time;
+  if (seconds === null) return "";
+  const timeZone = isDayOnly && typeof arrived !== "number" ? "UTC" : undefined;
+  return new Date(seconds * 1000).toLocaleDateString(locale, { weekday: "long", day: "numeric", month: "long", timeZone });
+}
+
+/**
  * What its payer's clock said, with the year, if that is far from its arrival. Otherwise empty.
  * @param {{time: ?number, day_only: boolean, arrived: ?number}} payment
  * @returns {string}
@@ -102,7 +114,9 @@ export function ago(seconds) {
 
 /** What somebody typed, as cents, or null. Arabic and Persian digits are digits too. */
 export function toCents(typed) {
-  const digits = typed.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) % 16);
+  // A pasted amount may have direction marks, and a currency's sign at one end. A cent's sign would change the sum.
+  const bare = typed.replace(/[\u061c\u200e\u200f\u2066-\u2069]/g, "").replace(/^\s*(?![¢￠])\p{Sc}|(?![¢￠])\p{Sc}\s*$/u, "");
+  const digits = bare.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) % 16);
   const marked = digits.replaceAll("،", ",");
   // Thousands are marked as `money` prints them. Decimals, a second mark or the Arabic mark show that they are thousands.
   const grouped = marked.match(/^[1-9]\d{0,2}([.,٬\s])\d{3}(\1\d{3})*((?!\1)[.,٫]\d{1,2})?$/);

@@ -110,8 +110,18 @@ function showCode(key, left) {
     qrCode([key.text.toUpperCase()], left),
     h("button.main", { onclick: () => open((left) => scanAnswer(key, left)) }, icon("scan"), t("scan-answer")),
     h("details", {}, h("summary", {}, t("as-text")), h("p.code.soft.application", {}, key.text)),
-    h("button", { onclick: handler(async () => resume(await call("join/key", { method: "DELETE" }))) }, t("start-again")),
+    h("button", { onclick: () => open(() => startAgain(key)) }, t("start-again")),
     complaint,
+  ];
+}
+
+/** @param {Key} key */
+function startAgain(key) {
+  return [
+    heading(t("start-again"), (left) => showCode(key, left)),
+    note("care", "warning", t("start-again-means")),
+    complaint,
+    h("button", { onclick: handler(async () => resume(await call("join/key", { method: "DELETE" }))) }, t("start-again-confirm")),
   ];
 }
 

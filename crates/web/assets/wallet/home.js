@@ -3,7 +3,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { change, dateOf, languageButtons, money, t } from "../common/text.js";
+import { change, dateOf, dayOf, languageButtons, money, t } from "../common/text.js";
 import { debtNotices } from "./debts.js";
 import { noticeCard } from "./notice.js";
 import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
@@ -15,6 +15,7 @@ import { oneAtATime, state } from "./state.js";
 const PAGE = 20;
 const RELOAD_INCOMPLETE_MS = 5000;
 const MOST_PAGES_AT_ONCE = 5;
+const MORE = [["takings", "takings"], ["cashout", "cashout"], ["pin", "pin-title"]];
 const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
 export function home(_, { watch, left }) {
@@ -38,17 +39,17 @@ export function home(_, { watch, left }) {
   const news = sessionStorage.getItem("news");
   sessionStorage.removeItem("news");
   return [
-    h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
+    h("header.row.owner", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
     news && note("good", "yes", t(news)),
     unansweredNotices({ watch, left }),
     balance,
     actions,
     noticeCard(watch),
+    h("nav.row.more", {}, MORE.map(([screen, label]) => h("a.button.small", { href: to(screen) }, t(label)))),
     debtNotices({ watch, left }),
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
     kind,
-    h("nav.row", {}, h("a.button.small.grow", { href: to("pin") }, t("pin-title")), h("a.button.small.grow", { href: to("cashout") }, t("cashout"))),
   ];
 }
 
@@ -86,7 +87,7 @@ function history(watch, left) {
     const shown = [...payments.values()].filter(isLoaded).sort(latestFirst);
     const isEmpty = state.wallet.money && state.wallet.payments === 0 && shown.length === 0;
     const note = state.wallet.undecided > 0 && h("li.soft.empty", {}, t("history-undecided", { count: state.wallet.undecided }));
-    show(list, note, shown.map(row), isEmpty && h("li.soft.empty", {}, t("history-empty")));
+    show(list, note, byDay(shown), isEmpty && h("li.soft.empty", {}, t("history-empty")));
     more.hidden = older === null;
   };
   const load = oneAtATime(async () => {
@@ -127,6 +128,17 @@ function history(watch, left) {
   return [list, incomplete, more];
 }
 
+/** The rows, with a heading wherever the day changes. */
+function byDay(payments) {
+  let above = "";
+  return payments.map((payment) => {
+    const day = dayOf(payment) || above;
+    const heading = day !== above && h("li.day", {}, h("h3", {}, day));
+    above = day;
+    return [heading, row(payment)];
+  });
+}
+
 function row(payment) {
   const [{ id, direction, amount, stage: name }, moved] = [payment, movedBy(payment)];
   const isOriginFlagged = !["clean", "untraced", null].includes(payment.origin);
@@ -144,6 +156,7 @@ function row(payment) {
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),
         payment.repays && h("p.why", {}, t(`repayment-${direction}`)),
+        (payment.refunds || payment.refund) && h("p.soft", {}, t(payment.refund ? "refunded" : "refund")),
         payment.withheld && h("p.why", {}, t("withheld")),
         payment.unfinished_sale && h("p.why", {}, t("unfinished-sale")),
       ),

@@ -4,7 +4,8 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
-import { explain, money, t } from "../common/text.js";
+import { money, t } from "../common/text.js";
+import { step } from "./parts.js";
 
 /** @typedef {{id: string, loss: ?string, owed: number}} Payment */
 
@@ -28,26 +29,6 @@ export function lossChoices(place, { id, loss, owed }, refresh, left) {
   else if (loss === "unpaid") show(place, note("care", "warning", t("sale-unpaid")), contest(), waive());
   else if (loss === "owed") show(place, waive());
   else show(place, loss && contest());
-}
-
-/**
- * A button that gives way to whatever `work` returns.
- * @param {string} label
- * @param {() => Promise<unknown>} work
- */
-function step(label, work) {
-  const [place, complaint, button] = [h("div.stack"), h("div.stack", { role: "alert" }), h("button", {}, t(label))];
-  button.addEventListener("click", async () => {
-    button.disabled = true;
-    try {
-      show(place, await work());
-    } catch (error) {
-      show(complaint, note("bad", "warning", explain(error)));
-      button.disabled = false;
-    }
-  });
-  place.append(complaint, button);
-  return place;
 }
 
 /**

@@ -17,9 +17,10 @@ import { pin } from "./pin.js";
 import { limit, request } from "./request.js";
 import { code, reply, scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
+import { takings } from "./takings.js";
 import { arrival, sale, till } from "./till.js";
 
-const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule, pin, cashout };
+const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule, pin, cashout, takings };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();

@@ -2,7 +2,7 @@
 
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
-import { money, t, toCents } from "../common/text.js";
+import { explain, money, t, toCents } from "../common/text.js";
 import { recall, state } from "./state.js";
 
 /** The second tap of a double tap comes within this time. */
@@ -91,6 +91,27 @@ export function recovery(payment) {
 
 /** Both, and whether that can flip. */
 export const rejectionInBrief = (payment) => [reason(payment), recovery(payment), t(payment.can_flip ? "can-flip" : "cannot-flip")].join(" ");
+
+/**
+ * A button that gives way to whatever `work` returns.
+ * @param {string} label
+ * @param {() => Promise<unknown>} work
+ * @param {object} [values] For the label.
+ */
+export function step(label, work, values) {
+  const [place, complaint, button] = [h("div.stack"), h("div.stack", { role: "alert" }), h("button", {}, t(label, values))];
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    try {
+      show(place, await work());
+    } catch (error) {
+      show(complaint, note("bad", "warning", explain(error)));
+      button.disabled = false;
+    }
+  });
+  place.append(complaint, button);
+  return place;
+}
 
 /** A form that asks for an amount. `done(cents)` may return a complaint. */
 export function amountForm({ label, action, cents, least = 1, done }) {

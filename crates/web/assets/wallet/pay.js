@@ -78,6 +78,7 @@ export function confirm({ key }, { watch, left }) {
   const words = h("input", { value: order.words, maxlength: 100, autocomplete: "off", dir: "auto", placeholder: t("words-ask"), "aria-label": t("words-ask") });
   words.addEventListener("input", () => (order = update(order, { words: words.value.trim() })));
   const { request } = order;
+  const payPart = h("a.button.grow", { href: to("amount", { to: order.to, request, whole: order.key }), hidden: true }, t("pay-part"));
   const waitingFor = new Set(["pause", "warnings"]);
   const wait = (what, isWaiting) => {
     waitingFor[isWaiting ? "add" : "delete"](what);
@@ -118,6 +119,8 @@ export function confirm({ key }, { watch, left }) {
     if (waitingFor.has("answer")) return wait("warnings", false);
     if (!known.id && request && order.amount > (asked.left ?? Infinity)) return leaveOutdated(asked.left, asked.payments.at(-1));
     wasDenied = isDenied;
+    // A request with no amount is paid once, so she could not pay the rest.
+    payPart.hidden = !request || !asked.left;
     // An order that may have been paid already is not held against the balance, which that payment has lowered.
     const has = state.wallet.money;
     const isTooMuch = Boolean(has) && order.amount > has.shown && !known;
@@ -197,7 +200,7 @@ export function confirm({ key }, { watch, left }) {
     h("div.stack.foot", {},
       button,
       h("div.row", {},
-        request && h("a.button.grow", { href: to("amount", { to: order.to, request, whole: order.key }) }, t("pay-part")),
+        payPart,
         h("a.button.grow", { href: to(""), onclick: cancel }, icon("no"), t("cancel")),
       ),
     ),

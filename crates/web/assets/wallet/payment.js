@@ -9,6 +9,7 @@ import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
 import { givenName, heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, stageOf, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
+import { refundChoices } from "./refund.js";
 import { gauge, noteShown } from "./request.js";
 import { servePayment } from "./serving.js";
 import { oneAtATime, remember, SILENCE_MS, state } from "./state.js";
@@ -35,12 +36,13 @@ async function fetchWithSale(id) {
 export function payment({ id = "", order, repeat }, screen) {
   const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
   const choices = h("div.stack.loss", { hidden: true });
+  const refunding = h("div.stack.refund", { hidden: true });
   // Another purchase from a till has a request of its own.
   const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
   const ask = async () => {
     const { now, sale } = await fetchWithSale(id);
-    const hasAnswer = !sale && !isSettledIncome(now) && !screen.left.aborted;
+    const hasAnswer = !sale && !now.refund && !isSettledIncome(now) && !screen.left.aborted;
     return { now, sale, serving: hasAnswer ? await servePayment(now) : null };
   };
   const refresh = follow(screen, live, ask, ({ now, sale, serving }) => {
@@ -49,7 +51,9 @@ export function payment({ id = "", order, repeat }, screen) {
       return false;
     }
     if (sale) show(live, partOf(sale, now));
-    else if (now.repays) show(live, repayment(now));
+    else if (now.repays) show(live, noPurchase(now, "repayment", now.repays));
+    else if (now.refunds && now.direction === "in") show(live, noPurchase(now, "refund", now.refunds));
+    else if (now.refund) show(live, banner("earlier", "out", t("refunded"), now), wordsOf(now));
     else show(live, now.direction === "in" ? received(now, serving) : sent(now, repeat, mayRepeat));
     noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
@@ -57,8 +61,9 @@ export function payment({ id = "", order, repeat }, screen) {
     order = null;
     claimOffer(offer, now, refresh);
     lossChoices(choices, now, refresh, screen.left);
+    refundChoices(refunding, now, screen.left);
     if (!naming.firstChild && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
-    return now.direction === "in" && (now.can_flip || now.withheld || !["accept", "earlier", null].includes(now.advice));
+    return now.direction === "in" && (now.can_flip || now.withheld || (!now.refund && !["accept", "earlier", null].includes(now.advice)));
   });
   return [
     heading(t("payment")),
@@ -67,6 +72,7 @@ export function payment({ id = "", order, repeat }, screen) {
     choices,
     offer,
     h("a.button.main", { href: to("") }, t("done")),
+    refunding,
     naming,
   ];
 }
@@ -147,6 +153,7 @@ function received(payment, serving) {
 export function reasons(payment) {
   // A repayment has no checks of its own. It stands here in place of a rejected part of a sale.
   if (payment.repays && payment.stage !== "rejected") return [h("p", {}, t("repayment")), meaning(payment)];
+  if (payment.refund) return note("plain", "out", t("refunded-means"));
   const { money: has, limit } = state.wallet;
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
   const checks = [
@@ -254,7 +261,7 @@ function sent(payment, isRepeat, mayRepeat) {
   const meanings = { sending: whyUnsaved, saved: state.wallet.light ? "saved-light" : "saved" };
   const means = isWaiting ? "waiting" : (meanings[payment.stage] ?? payment.stage);
   return [
-    banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t(isRepeat ? "paid-before" : "paid")])), payment),
+    banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t(payment.refunds ? "refund" : isRepeat ? "paid-before" : "paid")])), payment),
     wordsOf(payment),
     isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
@@ -263,12 +270,12 @@ function sent(payment, isRepeat, mayRepeat) {
   ];
 }
 
-/** A repayment buys nothing, so it must never look like an answer to a request. */
-const repayment = (payment) => [
-  banner(...(payment.stage === "rejected" ? ["refuse", "no"] : ["paid", payment.direction]), t("repayment"), payment),
-  h("p", {}, t(`repayment-${payment.direction}`)),
+/** A repayment or a refund buys nothing, so it must never look like an answer to a request. */
+const noPurchase = (payment, kind, earlier) => [
+  banner(...(payment.stage === "rejected" ? ["refuse", "no"] : ["paid", payment.direction]), t(kind), payment),
+  h("p", {}, t(`${kind}-${payment.direction}`)),
   payment.stage === "rejected" ? rejection(payment) : meaning(payment),
-  h("a.button", { href: to("payment", { id: payment.repays }) }, t("see-earlier")),
+  h("a.button", { href: to("payment", { id: earlier }) }, t("see-earlier")),
 ];
 
 export function banner(tone, picture, words, payment) {

@@ -39,6 +39,8 @@ export function scan({ only, ...origin }, { left }) {
     });
     if (left.aborted) return;
     if (scanned.kind === "partly") return show(progress, h("label", {}, t("code-reading"), h("progress", { max: scanned.of, value: scanned.read })));
+    // The first screen would otherwise look as it did before the scan.
+    if (scanned.kind === "answer" && !origin.key && !origin.id) sessionStorage.setItem("news", "code-answer-read");
     if (!scanned.reply?.length && !scanned.was_known) return location.replace(backTo({ ...origin, id: scanned.id ?? origin.id }));
     sessionStorage.setItem("reply", JSON.stringify(scanned));
     location.replace(to("reply", origin));

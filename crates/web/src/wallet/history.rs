@@ -6,9 +6,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
-use kestrel_phone::{DIRECTIONS, HistoryEntry, HistoryFilter, HistoryPage, PaymentsToPayee, STAGES, Serving, Text};
+use kestrel_phone::{DIRECTIONS, HistoryEntry, HistoryFilter, HistoryPage, PaymentsToPayee, STAGES, Text};
 use serde::Deserialize;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::Wallet;
 
@@ -57,36 +57,7 @@ pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> R
     entry.map(Json).ok_or_else(no_such_payment)
 }
 
-#[derive(Deserialize, ToSchema)]
-#[schema(as = PaymentScreen)]
-pub struct Screen {
-    /// A random text of your own, of up to 128 bytes, that lasts as long as your screen does.
-    screen: String,
-    /// Whether your screen has a doubt of its own, as of a request's arrival.
-    #[serde(default)]
-    at_best_risky: bool,
-}
-
-/// Record that a screen is about to show the advice on one payment, so that "Hand it over" is said once
-///
-/// A repeat with the same `screen` gets the present advice. Any other is also told of the `earlier` answer.
-#[utoipa::path(put, path = "/v1/history/{id}/served", operation_id = "serve_payment", responses(
-    (status = 200, description = "As of now. An advice of `accept` or `risky` is on the disk", body = Serving),
-    (status = 404, description = "It is not held here, or is not the owner's"),
-    (status = 422, description = "That is no block id, or `screen` is empty or too long"),
-    (status = 503, description = "The wallet may not show that payment yet"),
-    (status = 507, description = "The disk is full"),
-))]
-pub async fn served(
-    State(wallet): State<Arc<Wallet>>,
-    Path(id): Path<String>,
-    Json(Screen { screen, at_best_risky }): Json<Screen>,
-) -> Result<Json<Serving>, Problem> {
-    let serving = wallet.phone.serve_payment(id.parse()?, screen.as_bytes(), at_best_risky).await?;
-    serving.map(Json).ok_or_else(no_such_payment)
-}
-
-fn no_such_payment() -> Problem {
+pub fn no_such_payment() -> Problem {
     Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment")
 }
 

@@ -6,6 +6,8 @@ mod events;
 mod history;
 mod overrule;
 mod request;
+mod sales;
+mod serving;
 mod till;
 
 use std::sync::Arc;
@@ -37,16 +39,18 @@ pub fn site(phone: Phone) -> Site {
         .routes(routes!(request::read))
         .routes(routes!(till::open))
         .routes(routes!(till::answer))
-        .routes(routes!(till::served))
+        .routes(routes!(serving::request))
         .routes(routes!(summary))
         .routes(routes!(set_limit))
         .routes(routes!(overrule::last_known, overrule::overrule))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
         .routes(routes!(history::claim))
-        .routes(routes!(history::served))
+        .routes(routes!(serving::payment))
         .routes(routes!(history::payees))
         .routes(routes!(history::payments_to_payee))
+        .routes(routes!(sales::takings))
+        .routes(routes!(sales::refund))
         .routes(routes!(debts::list))
         .routes(routes!(debts::pay))
         .routes(routes!(debts::decline))

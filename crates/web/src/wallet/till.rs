@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use kestrel_lattice::Amount;
 use kestrel_node::api::Problem;
-use kestrel_phone::{OpenRequest, Serving};
+use kestrel_phone::OpenRequest;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,15 +21,6 @@ pub struct Opening {
     /// finish the sale. Otherwise the page takes it that you have served it.
     #[serde(default)]
     will_serve: bool,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[schema(as = RequestScreen)]
-pub struct Screen {
-    /// A random text of your own, of up to 128 bytes, that lasts as long as your screen does.
-    screen: String,
-    /// The cents that are asked for, as when the request was opened.
-    amount: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -56,23 +47,6 @@ pub async fn open(
         return Ok(Json(wallet.phone.open_sale(&key, amount).await?));
     }
     Ok(Json(wallet.phone.open_request(key.as_bytes(), amount).await?))
-}
-
-/// Record that a screen is about to show a request's advice, so that "Hand it over" is said once
-///
-/// A repeat with the same `screen` gets the present advice. Any other is also told of the `earlier` answer.
-#[utoipa::path(put, path = "/v1/requests/{key}/served", operation_id = "serve_request", responses(
-    (status = 200, description = "As of now. An advice of `accept` or `risky` is on the disk", body = Serving),
-    (status = 422, description = "That is no amount, or `screen` is empty or too long"),
-    (status = 507, description = "The disk is full"),
-))]
-pub async fn served(
-    State(wallet): State<Arc<Wallet>>,
-    Path(key): Path<String>,
-    Json(Screen { screen, amount }): Json<Screen>,
-) -> Result<Json<Serving>, Problem> {
-    let amount = amount.map(Amount::try_from).transpose()?;
-    Ok(Json(wallet.phone.serve_request(key.as_bytes(), amount, screen.as_bytes()).await?))
 }
 
 /// Count a payment towards a request that it does not name, so that it answers no other

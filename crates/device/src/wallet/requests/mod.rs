@@ -137,7 +137,8 @@ impl<D: Disk> Wallet<D> {
             self.notes.answered(&send) == Some(request) && part.is_some_and(|it| it.state.stage() == Stage::Rejected)
         };
         let repays_a_part = payment.repays.is_some_and(|repays| is_rejected_part(repays.send));
-        if entry.direction != Direction::In || payment.repays.is_some() && !repays_a_part {
+        let buys_nothing = payment.refunds.is_some() || payment.repays.is_some() && !repays_a_part;
+        if entry.direction != Direction::In || buys_nothing {
             return None;
         }
         let id = view.id_of(number);

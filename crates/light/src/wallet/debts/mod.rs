@@ -3,6 +3,7 @@
 //! It works out her lost debts itself, from her history, which has every send of hers. For the rest it has a certified
 //! node's [`Statement`]. A false one can make it pay no more than a final send of her own lacks, to that send's payee.
 
+mod refunds;
 mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use kestrel_lattice::debts::{Owing, WriteOff};
 use kestrel_lattice::{Address, BlockId, Body, Discharge, Hash, Keyring, Network, Purpose, Run, Verdict};
 use kestrel_proof::{PartialLattice, Prover, Verified};
 use kestrel_wallet::Repayment;
+use refunds::Refunds;
 use serde::{Deserialize, Serialize};
 pub(super) use sums::DebtSums;
 
@@ -39,6 +41,8 @@ pub enum DebtRecord {
     Declares(BlockId),
     /// The last statement's [`Statement::waived`].
     Waived(Vec<BlockId>),
+    /// This send from or to the owner refunds that sale. The record comes before the send's entry.
+    Refunds(BlockId, BlockId),
 }
 
 pub(super) struct KnownDebts {
@@ -46,6 +50,7 @@ pub(super) struct KnownDebts {
     agency: Address,
     /// See [`DebtRecord::Repays`].
     repayments: BTreeMap<BlockId, Repayment>,
+    pub refunds: Refunds,
     /// See [`DebtRecord::Discharges`].
     discharges: BTreeMap<BlockId, Discharge>,
     /// See [`DebtRecord::Declares`].
@@ -83,6 +88,7 @@ impl KnownDebts {
             owner,
             agency,
             repayments,
+            refunds: Refunds::new(owner),
             discharges: BTreeMap::new(),
             declarations: BTreeSet::new(),
             waived: Vec::new(),
@@ -112,7 +118,7 @@ impl KnownDebts {
         self.losers.keys().copied()
     }
 
-    /// Takes note of an authentic block. Returns a record if it is a repayment or a declaration that is news.
+    /// Takes note of an authentic block. Returns a record if it is a repayment, a refund or a declaration that is news.
     pub fn note_block(&mut self, id: BlockId, body: &Body) -> Option<Record> {
         let Body::Send { to, .. } = body else { return None };
         if body.is_declaration() && id.account == self.owner && !self.is_declaration(&id) {
@@ -121,24 +127,37 @@ impl KnownDebts {
                 _ => DebtRecord::Declares(id),
             }));
         }
-        let repays = Repayment::of(body.purpose())?;
-        if id.account != self.owner && *to != self.owner || self.repays(&id) == Some(repays) {
+        if id.account != self.owner && *to != self.owner {
             return None;
         }
-        Some(self.apply(DebtRecord::Repays(id, repays)))
+        self.note_purpose(id, body.purpose()?)
+    }
+
+    fn note_purpose(&mut self, send: BlockId, purpose: Purpose) -> Option<Record> {
+        let record = match (purpose, Repayment::of(Some(purpose))) {
+            (_, Some(repays)) if self.repays(&send) != Some(repays) => DebtRecord::Repays(send, repays),
+            (Purpose::Refunds(sale), _) if self.refunds.sale_of(&send) != Some(sale) => DebtRecord::Refunds(send, sale),
+            _ => return None,
+        };
+        Some(self.apply(record))
     }
 
     /// The same for what is held of some evidence. The log has that evidence, so it needs no record.
     pub fn note_held(&mut self, held: &PartialLattice, evidence: &Verified) {
         if evidence.bases().iter().any(|base| base.key().address() == self.owner) {
             let listed = held.leaves(&self.owner).flat_map(|proof| proof.leaf.unclaimed.items());
-            // What her own sends repay decides what she pays, so only their blocks may say that.
-            let incomes = listed.filter(|item| item.send.account != self.owner);
-            self.repayments.extend(incomes.filter_map(|item| Some((item.send, Repayment::of(item.repays)?))));
+            for item in listed {
+                // What her own sends repay decides what she pays, so only their blocks may say that.
+                if let Some(purpose) = item.purpose
+                    && item.send.account != self.owner
+                {
+                    self.note_purpose(item.send, purpose);
+                }
+            }
         }
         let runs = evidence.runs().iter().map(|run| run.run());
-        let concerns_debts = |body: &Body| body.is_declaration() || Repayment::of(body.purpose()).is_some();
-        for run in runs.filter(|run| run.bodies.iter().any(concerns_debts)) {
+        let is_noted = |body: &Body| !matches!(body.purpose(), None | Some(Purpose::Name(_)));
+        for run in runs.filter(|run| run.bodies.iter().any(is_noted)) {
             for (id, block) in run.blocks(held.network()).filter(|(id, _)| held.holds(id)) {
                 self.note_block(id, &block.body);
             }
@@ -242,6 +261,7 @@ impl KnownDebts {
             DebtRecord::Repays(send, repays) => _ = self.repayments.insert(*send, *repays),
             DebtRecord::Discharges(send, discharge) => _ = self.discharges.insert(*send, *discharge),
             DebtRecord::Declares(send) => _ = self.declarations.insert(*send),
+            DebtRecord::Refunds(send, sale) => self.refunds.insert(*send, *sale),
             DebtRecord::Waived(sends) => self.waived.clone_from(sends),
             DebtRecord::Loser(send, after) => _ = self.losers.insert(*send, *after),
             DebtRecord::BranchRead(tip) => _ = self.read_branches.insert(*tip),
@@ -261,6 +281,7 @@ impl KnownDebts {
         self.repayments.retain(|send, _| send.account == self.owner || may_be_shown(send));
         self.stated.retain(|send, _| payments.get(send).is_some());
         let mut records = Vec::from_iter(self.repayments.iter().map(|(send, it)| DebtRecord::Repays(*send, *it)));
+        records.extend(self.refunds.compact(may_be_shown));
         records.extend(self.discharges.iter().map(|(send, it)| DebtRecord::Discharges(*send, *it)));
         records.extend(self.declarations.iter().copied().map(DebtRecord::Declares));
         if !self.waived.is_empty() {

@@ -77,6 +77,7 @@ code-question-means = دع هاتف Kestrel آخر يمسح هذا الرمز. �
 code-question-next = امسح ردّهم
 code-answer = الردّ
 code-answer-means = هاتفهم بحاجة إلى تحديث. دعهم يمسحون هذا الرمز. هذه ليست دفعة.
+code-answer-read = وصل ردّهم إلى هذا الهاتف.
 code-asks = هاتفك بحاجة إلى تحديث. بعد أن يمسحوا هذا الرمز، امسح ردّهم.
 problem-not-a-code = هذا ليس دفعة أو إيصالًا من Kestrel.
 problem-code-damaged = هذا الرمز تالف. اطلب منهم عرضه مرة أخرى.
@@ -254,6 +255,26 @@ flip-restored-out = قُبلت في النهاية دفعتك بمبلغ { $amou
 flip-restored-mint = قُبل في النهاية إصدار { $amount }
 see = اعرضها
 ok-more = حسنًا (بقي { $count })
+
+## Takings and refunds
+
+takings = المبيعات
+takings-sales = عدد المبيعات: { $count }
+takings-provisional = منها { $amount } قد يتغيّر.
+takings-refunds = عدد المرتجعات: { $count }. أعدت { $amount }، فيبقى { $left }.
+takings-incomplete = تنقص هذا الهاتف بعض الدفعات السابقة، لذا قد تكون هذه المجاميع أقل من الحقيقة.
+takings-earlier = الأسبوع السابق
+refund = مبلغ مُعاد
+refund-in = هذا مالك أُعيد إليك عن عملية شراء. لا تسلّم شيئًا مقابله.
+refund-offer = أعد المال
+refund-means = هذا يعيد { $amount } إلى { $name }. لا يمكنك التراجع عن ذلك.
+refund-confirm = نعم، أعد { $amount }
+refunded = أُعيد ثمنها
+refunded-means = لقد أعدت هذا المال.
+see-refund = اعرض المبلغ المُعاد
+see-refunded = اعرض عملية الشراء
+problem-no-sale = لا يُعاد إلا ثمن شراء قد تمّ. لم يُدفع شيء.
+problem-sale-not-final = يمكنك إعادة المال بعد أن تصبح هذه الدفعة نهائية. لم يُدفع شيء.
 
 ## Debts and repayments
 

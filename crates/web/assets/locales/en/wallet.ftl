@@ -74,6 +74,7 @@ code-question-means = Let another Kestrel phone scan this. Nothing is paid.
 code-question-next = Scan their answer
 code-answer = Answer
 code-answer-means = Their phone needs to catch up. Let them scan this. It is not a payment.
+code-answer-read = Their answer has reached this phone.
 code-asks = Your phone needs to catch up. When they have scanned this, scan their answer.
 problem-not-a-code = That is not a Kestrel payment or receipt.
 problem-code-damaged = That code is damaged. Ask them to show it again.
@@ -261,6 +262,26 @@ flip-restored-out = Your { $amount } to { $name } went through after all
 flip-restored-mint = Minting { $amount } went through after all
 see = See it
 ok-more = OK ({ $count } more)
+
+## Takings and refunds
+
+takings = Takings
+takings-sales = Sales: { $count }
+takings-provisional = { $amount } of it can still change.
+takings-refunds = Refunds: { $count }. You gave back { $amount }, which leaves { $left }.
+takings-incomplete = This phone lacks some earlier payments, so these sums may be too low.
+takings-earlier = The week before
+refund = Refund
+refund-in = This is your money back for a purchase. Hand nothing over for it.
+refund-offer = Give the money back
+refund-means = This pays { $amount } back to { $name }. You cannot undo it.
+refund-confirm = Yes, give back { $amount }
+refunded = Refunded
+refunded-means = You have given this money back.
+see-refund = See the refund
+see-refunded = See what it was for
+problem-no-sale = Only a purchase that has gone through can be refunded. Nothing was paid.
+problem-sale-not-final = You can give the money back once this is final. Nothing was paid.
 
 ## Debts and repayments
 

@@ -74,6 +74,7 @@ code-question-means = Laissez un autre téléphone Kestrel scanner ceci. Rien n�
 code-question-next = Scanner leur réponse
 code-answer = Réponse
 code-answer-means = Leur téléphone doit se mettre à jour. Laissez-les scanner ceci. Ce n’est pas un paiement.
+code-answer-read = Leur réponse est arrivée sur ce téléphone.
 code-asks = Votre téléphone doit se mettre à jour. Quand ils auront scanné ceci, scannez leur réponse.
 problem-not-a-code = Ce n’est ni un paiement ni un reçu Kestrel.
 problem-code-damaged = Ce code est abîmé. Demandez qu’on le montre à nouveau.
@@ -261,6 +262,26 @@ flip-restored-out = Vos { $amount } à { $name } sont finalement passés
 flip-restored-mint = L’émission de { $amount } est finalement passée
 see = Voir
 ok-more = OK (encore { $count })
+
+## Takings and refunds
+
+takings = Recettes
+takings-sales = Ventes : { $count }
+takings-provisional = Dont { $amount } peuvent encore changer.
+takings-refunds = Achats remboursés : { $count }. Vous avez rendu { $amount }, il reste donc { $left }.
+takings-incomplete = Il manque d’anciens paiements à ce téléphone : ces sommes sont peut-être trop basses.
+takings-earlier = La semaine d’avant
+refund = Argent rendu
+refund-in = On vous rend l’argent d’un achat. Ne remettez rien en échange.
+refund-offer = Rendre l’argent
+refund-means = Ceci rend { $amount } à { $name }. Vous ne pourrez pas revenir dessus.
+refund-confirm = Oui, rendre { $amount }
+refunded = Achat remboursé
+refunded-means = Vous avez rendu cet argent.
+see-refund = Voir l’argent rendu
+see-refunded = Voir l’achat
+problem-no-sale = Seul un achat qui a abouti peut être remboursé. Rien n’a été payé.
+problem-sale-not-final = Vous pourrez rendre l’argent quand ce paiement sera définitif. Rien n’a été payé.
 
 ## Debts and repayments
 

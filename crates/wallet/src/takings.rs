@@ -1,0 +1,79 @@
+//! What customers have paid the owner in each period, and what she has refunded.
+//!
+//! Money counts once, in the period in which it came: a rejected sale adds only what was recovered, and its repayment adds the rest.
+//! A payment is dated as the history shows it, by its arrival or else by its payer's clock.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{BlockId, Verdict};
+
+use crate::history::{Direction, Stage};
+use crate::{Owner, Payment, View};
+
+/// One period's trade. Sums are in cents.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Takings {
+    /// How many purchases have gone through.
+    pub sales: u32,
+    /// What customers' payments have brought.
+    pub taken: u64,
+    /// The part of that which can still flip.
+    pub provisional: u64,
+    /// How many sales she has refunded.
+    pub refunds: u32,
+    /// The prices of those.
+    pub refunded: u64,
+}
+
+/// The takings from each of these rising minutes to the next. Her history must be up to date.
+pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<Takings> {
+    let (Some(&from), Some(&to)) = (bounds.first(), bounds.last()) else { return Vec::new() };
+    let entries = owner.history().entries();
+    // Reading a payment can take a disk access, so only those are read that either clock may put in these periods.
+    let dated = entries.iter().filter(|(_, entry)| entry.minute.is_none_or(|minute| (from..to).contains(&minute)));
+    let mut numbers = BTreeSet::from_iter(dated.map(|(number, _)| *number));
+    numbers.extend(owner.arrivals_in(from..to).filter_map(|send| view.number_of(send)));
+
+    let mut periods = vec![Takings::default(); bounds.len() - 1];
+    for number in numbers {
+        let (Some(entry), Some(payment)) = (entries.get(&number), view.listed(number)) else { continue };
+        let id = view.id_of(number);
+        let Some(minute) = date(owner, view, &id, &payment).filter(|minute| (from..to).contains(minute)) else {
+            continue;
+        };
+        let period = &mut periods[bounds.partition_point(|bound| *bound <= minute) - 1];
+        if owner.is_from_customer(view, &payment) {
+            let state = entry.state;
+            period.sales += u32::from(state.status.verdict == Verdict::Applied && payment.repays.is_none());
+            period.taken = period.taken.saturating_add(state.moved);
+            if !state.status.is_final {
+                period.provisional = period.provisional.saturating_add(state.moved);
+            }
+        } else if payment.refunds.is_some_and(|sale| owner.refund_of(view, &sale) == Some(id)) {
+            // A rejected refund is repaid, so it counts in full.
+            period.refunds += 1;
+            period.refunded = period.refunded.saturating_add(entry.cents);
+        }
+    }
+    periods
+}
+
+/// Whether her history has a final payment to her that came before a minute.
+pub(crate) fn has_settled_income_before(owner: &Owner, view: &dyn View, minute: u32) -> bool {
+    let came_before = |number: u32| {
+        let date = view.listed(number).and_then(|payment| date(owner, view, &view.id_of(number), &payment));
+        date.is_some_and(|date| date < minute)
+    };
+    let mut entries = owner.history().entries().iter();
+    entries
+        .any(|(number, it)| it.direction == Direction::In && it.state.stage() == Stage::Final && came_before(*number))
+}
+
+/// A repayment has no date of its own, so after a lost disk it has its sale's.
+fn date(owner: &Owner, view: &dyn View, id: &BlockId, payment: &Payment) -> Option<u32> {
+    match (owner.arrived(id).and_then(|arrived| arrived.date()), payment.repays) {
+        (Some(minute), _) => Some(minute),
+        (None, Some(repays)) => view.payment(&repays.send)?.minute,
+        (None, None) => payment.minute,
+    }
+}
