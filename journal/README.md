@@ -31,6 +31,7 @@ These twelve decisions shape everything else.
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [named-winners](named-winners.md) | The ledger signs each fork's winner, so that a rival is dead without the history. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
+| | [refunds](refunds.md) | A refund names its sale, which is also its order key. The client names the days of the takings. |
 | | [optional-fields](optional-fields.md) | A send can have an order tag and a due date, and pays for them only if it does. |
 | | [returns](returns.md) | A grant names its missing send, and its payee returns it if that comes. |
 | | [secret-names](secret-names.md) | A programme's name is encrypted in its grants, and old grants still count. |
@@ -118,6 +119,7 @@ These twelve decisions shape everything else.
 | | [live-path](live-path.md) | Checkpoints carry their blocks, so gossip need only reach a gateway. |
 | | [fetching](fetching.md) | One request for blocks, by whole id when it matters. Short names are only shortcuts. |
 | | [discovery](discovery.md) | mDNS, with one link for a pair. |
+| | [discovery-on-android](discovery-on-android.md) | Name the interface of each datagram, ask by broadcast when alone, and dial down when nobody calls. |
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
 | | [size-of-the-manual](size-of-the-manual.md) | Two ways to shorten the documents, and why they are still long. |

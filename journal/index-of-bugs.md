@@ -266,6 +266,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Honest sales wait when one of two neighbours with the same backlog leaves](equal-backlogs.md) |
 | | [After an old disk, a request that is paid in part is called paid](request-read-on-a-lost-disk.md) |
 | | [Two purchases at one price in one minute can be one block](two-orders-one-block.md) |
+| | [Four cures and limits that had only been argued](four-cures-tried.md) |
 | | [What a lost disk took is not known, and is never a default](what-a-lost-disk-took.md) |
 | | [A payment's date was only its payer's word](dates-of-payments.md) |
 | | [A reinstated loss could go on counting after it was repaid](reinstated-loss-and-a-late-statement.md) |

@@ -30,6 +30,10 @@ const LANE_WINDOW: u32 = 1 << 20;
 /// chooses the length of its own ids, so the two lengths work together.
 const CONNECTION_ID_BYTES: usize = if usize::BITS > 32 { 4 } else { 5 };
 
+/// After a restart every former peer needs a reset. At quinn's 20 ms, a kiosk's 500 would take 10 s. A reset is smaller than the
+/// packet that earns it, so this amplifies nothing.
+const RESET_INTERVAL: Duration = Duration::from_millis(1);
+
 /// A listening endpoint, and the settings with which it dials.
 pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Error> {
     let (client, server) = tls::configure(gate)?;
@@ -43,6 +47,7 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     let secret = digest::digest(&digest::SHA256, &[&gate.prove(&[0; 32]), gate.reset_salt()].concat());
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
+    config.min_reset_interval(RESET_INTERVAL);
     // The bit tells QUIC from probes.
     config.grease_quic_bit(false);
 

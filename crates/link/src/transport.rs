@@ -7,7 +7,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-use crate::{Error, Route};
+use crate::{Error, LocalNetworks, Route};
 
 /// Room for the bursts of several fast links while the thread is busy. The kernel allocates only what is used.
 const SOCKET_BYTES: usize = 2 << 20;
@@ -100,6 +100,7 @@ pub struct Socket {
     address: SocketAddr,
     udp: UdpSocket,
     state: UdpSocketState,
+    networks: LocalNetworks,
 }
 
 impl Socket {
@@ -113,12 +114,22 @@ impl Socket {
         self.address
     }
 
+    /// Where the host says which networks are directly attached.
+    pub fn local_networks(&self) -> LocalNetworks {
+        self.networks.clone()
+    }
+
     fn open(address: SocketAddr) -> io::Result<Self> {
         let udp = std::net::UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         // A smaller buffer only costs speed.
         let _ = state.set_recv_buffer_size((&udp).into(), SOCKET_BYTES);
-        Ok(Self { address: udp.local_addr()?, udp: UdpSocket::from_std(udp)?, state })
+        Ok(Self {
+            address: udp.local_addr()?,
+            udp: UdpSocket::from_std(udp)?,
+            state,
+            networks: LocalNetworks::default(),
+        })
     }
 
     /// Makes no system call unless the runtime has seen that something has come.
@@ -133,6 +144,9 @@ impl Socket {
     }
 
     fn send(&self, route: Route, contents: &[u8]) -> io::Result<()> {
+        if let Some(network) = self.networks.containing(route.remote) {
+            return network.send(&self.udp, route.remote, contents);
+        }
         let transmit =
             Transmit { destination: route.remote, ecn: None, contents, segment_size: None, src_ip: route.local };
         self.state.try_send((&self.udp).into(), &transmit)

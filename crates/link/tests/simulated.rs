@@ -467,3 +467,16 @@ fn a_link_comes_up_over_a_path_that_is_narrower_than_quic_allows() {
     assert!(links_at(1228));
     assert!(links_at(1227), "no link at 1,227 bytes");
 }
+
+#[test]
+fn a_restarted_listener_resets_500_stale_links_within_a_second() {
+    let (mut hub, start) = (Hub::new(&Badge(0, FIRST)).unwrap(), Instant::now());
+    let mut resets = 0;
+    for peer in 0..500u16 {
+        let now = start + std::time::Duration::from_millis(2) * u32::from(peer);
+        let stale = [&[0x40][..], &peer.to_le_bytes(), &[7; 60]].concat();
+        hub.receive(now, Route { remote: ([192, 0, 2, 1], 1000 + peer).into(), local: None }, &stale);
+        resets += std::iter::from_fn(|| hub.transmit(now, &mut Vec::new())).count();
+    }
+    assert_eq!(resets, 500);
+}

@@ -152,6 +152,8 @@ fn the_description_is_true() {
     assert_eq!(api.check(api.request(&format!("delete /v1/peers/{peer}")), 200)["peers"], json!([]));
     api.check(api.request("put /v1/peers/nowhere"), 422);
     assert_eq!(api.post(&format!("nearby?name=a&address={peer}&network=b"), Value::Null, 200), api.get("nearby", 200));
+    api.check(api.request("put /v1/nearby/networks?networks="), 200);
+    api.check(api.request("put /v1/nearby/networks?networks=wlan0"), 422);
     api.get("takings?bounds=0,60", 200);
     for bounds in ["", "60", "60,60", "120,60", "0,61", "0,x", "0,6000000000000"] {
         api.get(&format!("takings?bounds={bounds}"), 422);

@@ -62,3 +62,19 @@ fn two_nodes_that_an_app_tells_of_each_other_get_one_link() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(peers(), [Some(1); 2]);
 }
+
+#[test]
+fn a_node_that_nobody_hears_dials_a_name_below_its_own() {
+    let mut town = Town::new();
+    let [phone, kiosk] =
+        [1, 2].map(|key| town.start(&format!("n{key}"), &format!("key = 'net/keys/{key}.key'\ndata = 'n{key}'")));
+    let call = |method, query: &str| -> Value {
+        let request = http().request(method, format!("http://{phone}/v1/nearby?{query}"));
+        request.bearer_auth(town.read("n1/api-token")).send().unwrap().json().unwrap()
+    };
+    let network = call(reqwest::Method::GET, "")["network"].take();
+    PATIENCE.until(|| {
+        call(reqwest::Method::POST, &format!("name=0&address={kiosk}&network={}", network.as_str().unwrap()));
+        town.json("status --config n1.toml")["peers"] == 1
+    });
+}

@@ -140,7 +140,7 @@ impl Node {
             None => api::Port::open(config.api, &config.data)?,
         };
         let udp = Socket::bind(config.listen)?;
-        let (nearby, site) = Nearby::start(&config.network, &identity.key, udp.address(), config.discover)?;
+        let (nearby, site) = Nearby::start(&config.network, &identity.key, &udp, config.discover)?;
         let site = site.merge(api::page_storage::site(config.key_file.as_deref(), &config.data)?);
         // This comes late, so that a start that fails keeps the marker. A full node removes it too, since it will sign.
         if let Some(key_file) = &config.key_file

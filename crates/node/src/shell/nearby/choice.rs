@@ -1,7 +1,9 @@
 //! Which of the announced phones to dial.
 //!
-//! A phone dials only names above its own, so a pair never has two links. Every phone but the highest dials somebody,
-//! so all paths lead to the highest, and the mesh is whole. It picks at random, which keeps paths short.
+//! A phone dials names above its own, so a pair has one link. Every phone but the highest dials somebody, so all paths lead to
+//! the highest, and the mesh is whole. It picks at random, which keeps paths short.
+//!
+//! That needs the lower names to hear this phone, and to have a dial to spare. So a phone that nobody calls dials one of them.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +17,8 @@ const MOST_ADDRESSES: usize = 4;
 /// A dial that has had no link for this long gives up its phone, which has left, or never was one. If they have
 /// ever been linked, it goes on knocking until another phone needs that dial.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The lower names get so long to call first.
+const WAIT_FOR_CALL: Duration = Duration::from_secs(5);
 
 struct Phone {
     name: String,
@@ -22,33 +26,74 @@ struct Phone {
     has_linked: bool,
 }
 
+/// Some dials, and the phones that they choose from.
+struct Pool<const N: usize> {
+    candidates: Vec<Phone>,
+    /// Each dial's phone, and when it was chosen or last linked.
+    dials: [Option<(Phone, Duration)>; N],
+}
+
 pub struct Choice {
     own: String,
     /// Our name of the day before, whose announcement may still be about.
     former: Option<String>,
-    candidates: Vec<Phone>,
-    /// Each dial's phone, and when it was chosen or last linked.
-    dials: [Option<(Phone, Duration)>; DIALS],
+    higher: Pool<DIALS>,
+    lower: Pool<1>,
+    /// Since when a lower name has been known, with nobody calling.
+    uncalled_since: Option<Duration>,
 }
 
 impl Choice {
     pub fn new(own: String) -> Self {
-        Self { own, former: None, candidates: Vec::new(), dials: Default::default() }
+        Self { own, former: None, higher: Pool::new(), lower: Pool::new(), uncalled_since: None }
     }
 
     /// We go by a new name from now on. Links that are up stay up.
     pub fn rename(&mut self, own: String) {
         self.former = Some(std::mem::replace(&mut self.own, own));
-        self.candidates.clear();
+        self.higher.candidates.clear();
+        self.lower.candidates.clear();
     }
 
     /// Takes an announcement from anybody.
-    pub fn hear(&mut self, name: &str, mut addresses: Vec<SocketAddr>, rng: &mut impl Rng) {
-        let is_ours =
-            name.starts_with(&self.own) || self.former.as_ref().is_some_and(|former| name.starts_with(former));
-        if name < self.own.as_str() || is_ours {
+    pub fn hear(&mut self, name: &str, addresses: Vec<SocketAddr>, rng: &mut impl Rng) {
+        if name.starts_with(&self.own) || self.former.as_ref().is_some_and(|former| name.starts_with(former)) {
             return;
         }
+        if name < self.own.as_str() {
+            self.lower.hear(name, addresses, rng)
+        } else {
+            self.higher.hear(name, addresses, rng)
+        }
+    }
+
+    /// Where each dial should knock now. One that is linked keeps its phone.
+    pub fn aim(&mut self, now: Duration, linked: [bool; DIALS], rng: &mut impl Rng) -> [&[SocketAddr]; DIALS] {
+        self.higher.aim(now, linked, rng)
+    }
+
+    /// The same for the dial to a lower name.
+    pub fn aim_lower(&mut self, now: Duration, is_linked: bool, is_called: bool, rng: &mut impl Rng) -> &[SocketAddr] {
+        if is_called || self.lower.is_empty() {
+            self.uncalled_since = None;
+        } else {
+            self.uncalled_since.get_or_insert(now);
+        }
+        let has_waited = self.uncalled_since.is_some_and(|since| now - since >= WAIT_FOR_CALL);
+        if is_linked || has_waited { self.lower.aim(now, [is_linked], rng)[0] } else { &[] }
+    }
+}
+
+impl<const N: usize> Pool<N> {
+    fn new() -> Self {
+        Self { candidates: Vec::new(), dials: [const { None }; N] }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.candidates.is_empty() && self.dials.iter().all(Option::is_none)
+    }
+
+    fn hear(&mut self, name: &str, mut addresses: Vec<SocketAddr>, rng: &mut impl Rng) {
         addresses.truncate(MOST_ADDRESSES);
         let dialled = self.dials.iter_mut().flatten().map(|(phone, _)| phone);
         if let Some(known) = dialled.chain(&mut self.candidates).find(|phone| phone.name == name) {
@@ -61,8 +106,7 @@ impl Choice {
         self.candidates.push(Phone { name: name.to_owned(), addresses, has_linked: false });
     }
 
-    /// Where each dial should knock now. One that is linked keeps its phone.
-    pub fn aim(&mut self, now: Duration, linked: [bool; DIALS], rng: &mut impl Rng) -> [&[SocketAddr]; DIALS] {
+    fn aim(&mut self, now: Duration, linked: [bool; N], rng: &mut impl Rng) -> [&[SocketAddr]; N] {
         let mut unplaced = self.candidates.len().saturating_sub(self.dials.iter().filter(|it| it.is_none()).count());
         for (dial, is_linked) in self.dials.iter_mut().zip(linked) {
             match dial {
@@ -110,7 +154,7 @@ mod tests {
             let mut choice = Choice::new(name(phone));
             (0..500).for_each(|_| announce(&mut choice, rng.random_range(0..250), rng));
             announce(&mut choice, 249, rng);
-            assert!(choice.candidates.len() <= MOST_CANDIDATES);
+            assert!(choice.higher.candidates.len() <= MOST_CANDIDATES);
             for other in aims(&mut choice, 0, [false; DIALS], rng) {
                 assert!(other != phone && pairs.insert([phone.min(other), phone.max(other)]));
             }
@@ -157,5 +201,19 @@ mod tests {
         assert_eq!(aims(choice, 61, [false; DIALS], rng)[0], 1);
         announce(choice, 4, rng);
         assert_eq!(aims(choice, 62, [false; DIALS], rng)[0], 4);
+    }
+
+    #[test]
+    fn a_lower_name_is_dialled_only_once_nobody_has_called_for_a_while() {
+        let (rng, choice) = (&mut StdRng::seed_from_u64(1), &mut Choice::new(name(5)));
+        assert_eq!(choice.aim_lower(Duration::ZERO, false, false, rng), []);
+        announce(choice, 2, rng);
+        let mut dials = |seconds, is_linked, is_called| {
+            !choice.aim_lower(Duration::from_secs(seconds), is_linked, is_called, rng).is_empty()
+        };
+        assert!(!dials(60, false, false) && !dials(64, false, false) && !dials(70, false, true));
+        assert!(!dials(71, false, false) && dials(76, false, false));
+        assert!(dials(77, true, true), "a link that is up is kept");
+        assert!(!dials(78, false, true));
     }
 }

@@ -42,7 +42,7 @@ impl Mdns {
             let Some(network) = service.get_property_val_str(NETWORK) else { continue };
             let addresses = service.get_addresses_v4().into_iter().map(|ip| SocketAddr::from((ip, service.port)));
             return Ok(Sighting {
-                name: service.fullname.clone(),
+                name: service.fullname.strip_suffix(&format!(".{SERVICE}")).unwrap_or(&service.fullname).into(),
                 network: network.into(),
                 addresses: addresses.collect(),
             });

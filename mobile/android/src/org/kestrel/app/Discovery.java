@@ -2,8 +2,15 @@ package org.kestrel.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import android.content.Context;
+import android.net.ConnectivityManager;
+import android.net.LinkProperties;
+import android.net.Network;
+import android.net.NetworkCapabilities;
+import android.net.NetworkRequest;
 import android.net.nsd.NsdManager;
 import android.net.nsd.NsdServiceInfo;
+import android.net.wifi.WifiManager;
 import android.util.Log;
 import org.kestrel.core.Nearby;
 import org.kestrel.core.Program;
@@ -11,13 +18,30 @@ import org.kestrel.core.Program;
 /** Passes events between Android's DNS-SD and {@link Nearby}, which makes every decision. */
 final class Discovery implements Nearby.Directory, NsdManager.DiscoveryListener {
     private final NsdManager manager;
+    private final ConnectivityManager networks;
+    /** Without it, Wi-Fi drops multicast up to Android 12, and on later ones whenever the page is closed. */
+    private final WifiManager.MulticastLock multicast;
     private final Nearby nearby = new Nearby(this);
     private final Thread follower;
+    private final ConnectivityManager.NetworkCallback wifiWatcher = new ConnectivityManager.NetworkCallback() {
+        @Override public void onLinkPropertiesChanged(Network network, LinkProperties properties) {
+            nearby.networksChanged();
+        }
+
+        @Override public void onLost(Network network) {
+            nearby.networksChanged();
+        }
+    };
     private Registration registration;
+    private NsdManager.ResolveListener resolution;
     private volatile boolean isSearching = true;
 
-    Discovery(NsdManager manager, final Program program) {
-        this.manager = manager;
+    Discovery(Context context, final Program program) {
+        manager = context.getSystemService(NsdManager.class);
+        networks = context.getSystemService(ConnectivityManager.class);
+        networks.registerNetworkCallback(new NetworkRequest.Builder().addTransportType(NetworkCapabilities.TRANSPORT_WIFI).build(), wifiWatcher);
+        multicast = context.getApplicationContext().getSystemService(WifiManager.class).createMulticastLock("kestrel");
+        multicast.acquire();
         follower = new Thread("nearby") {
             @Override public void run() {
                 try {
@@ -34,6 +58,8 @@ final class Discovery implements Nearby.Directory, NsdManager.DiscoveryListener 
     void stop() {
         follower.interrupt();
         if (isSearching) manager.stopServiceDiscovery(this);
+        networks.unregisterNetworkCallback(wifiWatcher);
+        multicast.release();
     }
 
     @Override public void announce(String name, int port, String network) {
@@ -45,17 +71,27 @@ final class Discovery implements Nearby.Directory, NsdManager.DiscoveryListener 
         manager.registerService(service, NsdManager.PROTOCOL_DNS_SD, registration);
     }
 
-    @Override public void resolve(String name) {
-        manager.resolveService(service(name), new NsdManager.ResolveListener() {
+    @Override public void resolve(final String name) {
+        resolution = new NsdManager.ResolveListener() {
             @Override public void onServiceResolved(NsdServiceInfo service) {
                 byte[] network = service.getAttributes().get(Nearby.NETWORK);
-                nearby.resolved(service.getHost(), service.getPort(), network == null ? null : new String(network, UTF_8));
+                nearby.resolved(name, service.getHost(), service.getPort(), network == null ? null : new String(network, UTF_8));
             }
 
             @Override public void onResolveFailed(NsdServiceInfo service, int error) {
-                nearby.notResolved();
+                nearby.notResolved(name);
             }
-        });
+        };
+        manager.resolveService(service(name), resolution);
+    }
+
+    /** That came with API 34. An older system refuses every later name, and the program then finds its peers by broadcast. */
+    @Override public void stopResolving() {
+        try {
+            NsdManager.class.getMethod("stopServiceResolution", NsdManager.ResolveListener.class).invoke(manager, resolution);
+        } catch (ReflectiveOperationException error) {
+            Log.w("kestrel", "cannot stop looking for a phone that has left: " + error);
+        }
     }
 
     @Override public void onServiceFound(NsdServiceInfo service) {

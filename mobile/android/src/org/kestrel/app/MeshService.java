@@ -6,8 +6,8 @@ import android.app.PendingIntent;
 import android.app.Service;
 import android.content.Context;
 import android.content.Intent;
-import android.net.nsd.NsdManager;
 import android.os.IBinder;
+import android.os.PowerManager;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +17,10 @@ import org.kestrel.core.Program;
 public final class MeshService extends Service {
     private static final String CHANNEL = "mesh";
     private static final int IMPORTANCE_LOW = 2;
+    /** A payment that was made just before the screen went off still needs a witness, and a sale its check. */
+    private static final long AWAKE_AFTER_PAGE_MS = 120_000;
     private static Program program;
+    private static PowerManager.WakeLock awake;
 
     private Discovery discovery;
 
@@ -30,6 +33,15 @@ public final class MeshService extends Service {
         return program;
     }
 
+    /** A lock that was held all day would keep the phone relaying, but empty a battery that is hard to charge in a flood. */
+    static synchronized void stayAwake(Context context) {
+        if (awake == null) {
+            awake = context.getSystemService(PowerManager.class).newWakeLock(PowerManager.PARTIAL_WAKE_LOCK, "kestrel:page");
+            awake.setReferenceCounted(false);
+        }
+        awake.acquire(AWAKE_AFTER_PAGE_MS);
+    }
+
     @Override public void onCreate() {
         try (InputStream network = getAssets().open("network.json")) {
             startForeground(1, notice());
@@ -38,7 +50,7 @@ public final class MeshService extends Service {
             throw new IllegalStateException(error);
         }
         program(this).start();
-        discovery = new Discovery(getSystemService(NsdManager.class), program(this));
+        discovery = new Discovery(this, program(this));
     }
 
     @Override public int onStartCommand(Intent intent, int flags, int id) {

@@ -6,6 +6,7 @@ import android.content.ActivityNotFoundException;
 import android.content.Intent;
 import android.content.pm.PackageManager;
 import android.net.Uri;
+import android.os.Build;
 import android.os.Bundle;
 import android.os.Handler;
 import android.view.Gravity;
@@ -25,6 +26,9 @@ import org.kestrel.core.Program;
 /** Shows the program's own page, which has every screen from enrolment on. */
 public final class PageActivity extends Activity implements Runnable {
     private static final long LOOK_EVERY_MS = 300;
+    /** What an answer from the system is about. */
+    private static final int CAMERA = 0, NOTICES = 1, PICKED = 2, PHOTOGRAPHED = 3;
+    private static final int FIRST_API_THAT_ASKS_FOR_NOTICES = 33;
 
     private final Handler handler = new Handler();
     private WebView web;
@@ -42,6 +46,9 @@ public final class PageActivity extends Activity implements Runnable {
         message = new TextView(this);
         message.setGravity(Gravity.CENTER);
         setContentView(message);
+        if (state == null && Build.VERSION.SDK_INT >= FIRST_API_THAT_ASKS_FOR_NOTICES) {
+            requestPermissions(new String[] {"android.permission.POST_NOTIFICATIONS"}, NOTICES);
+        }
     }
 
     private void createWebView() {
@@ -65,6 +72,7 @@ public final class PageActivity extends Activity implements Runnable {
     /** A page that went on polling would keep the links from resting. */
     @Override protected void onPause() {
         handler.removeCallbacks(this);
+        MeshService.stayAwake(this);
         web.pauseTimers();
         web.onPause();
         super.onPause();
@@ -97,7 +105,7 @@ public final class PageActivity extends Activity implements Runnable {
     }
 
     @Override public void onRequestPermissionsResult(int code, String[] permissions, int[] results) {
-        if (cameraRequest == null) return;
+        if (code != CAMERA || cameraRequest == null) return;
         if (results.length > 0 && results[0] == PackageManager.PERMISSION_GRANTED) {
             cameraRequest.grant(new String[] {PermissionRequest.RESOURCE_VIDEO_CAPTURE});
         } else {
@@ -107,7 +115,9 @@ public final class PageActivity extends Activity implements Runnable {
     }
 
     @Override protected void onActivityResult(int code, int result, Intent data) {
-        if (photoRequest != null) photoRequest.onReceiveValue(WebChromeClient.FileChooserParams.parseResult(result, data));
+        boolean hasPhoto = code == PHOTOGRAPHED && result == RESULT_OK;
+        Uri[] files = hasPhoto ? new Uri[] {PhotoProvider.PHOTO} : WebChromeClient.FileChooserParams.parseResult(result, data);
+        if (photoRequest != null) photoRequest.onReceiveValue(files);
         photoRequest = null;
     }
 
@@ -140,12 +150,15 @@ public final class PageActivity extends Activity implements Runnable {
                 return;
             }
             cameraRequest = request;
-            requestPermissions(new String[] {Manifest.permission.CAMERA}, 0);
+            requestPermissions(new String[] {Manifest.permission.CAMERA}, CAMERA);
         }
 
         @Override public boolean onShowFileChooser(WebView view, ValueCallback<Uri[]> callback, FileChooserParams wish) {
+            // An app that has been refused the camera may not open the camera's app either.
+            boolean mayCapture = checkSelfPermission(Manifest.permission.CAMERA) == PackageManager.PERMISSION_GRANTED;
             try {
-                startActivityForResult(wish.createIntent(), 0);
+                if (wish.isCaptureEnabled() && mayCapture) startActivityForResult(PhotoProvider.capture(PageActivity.this), PHOTOGRAPHED);
+                else startActivityForResult(wish.createIntent(), PICKED);
             } catch (ActivityNotFoundException noGallery) {
                 return false;
             }

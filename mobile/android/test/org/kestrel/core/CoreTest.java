@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +15,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 
-/** CoreTest FOLDER: the app's logic, with shell scripts in place of the program. */
+/** CoreTest FOLDER: the app's logic, with shell scripts in place of the program. `mobile/test` runs it in a network namespace. */
 public final class CoreTest {
     private static final String WRITE_TOKEN = "mkdir -p data; echo $$ > data/api-token; ";
     private static Path folder;
@@ -84,26 +86,19 @@ public final class CoreTest {
     static void testNamesAreResolvedOneAtATimeAndPassedOnAsText() throws Exception {
         List<String> asked = new ArrayList<>();
         List<String> told = new CopyOnWriteArrayList<>();
-        Nearby nearby = new Nearby(new Nearby.Directory() {
-            @Override public void announce(String name, int port, String network) {
-                asked.add(name + " " + port + " " + network);
-            }
-
-            @Override public void resolve(String name) {
-                asked.add(name);
-            }
-        });
+        Nearby nearby = new Nearby(new Recorder(asked));
         for (String name : List.of("a&b=c d", "gone", "silent", "six", "silent")) nearby.found(name);
         nearby.lost("gone");
         equal(List.of("a&b=c d"), asked);
-        nearby.resolved(InetAddress.getByName("10.0.0.2"), 7700, "n#1");
-        nearby.notResolved();
-        nearby.lost("six");
-        nearby.resolved(InetAddress.getByName("::1"), 7700, "n");
+        nearby.resolved("a&b=c d", InetAddress.getByName("10.0.0.2"), 7700, "n#1");
+        nearby.notResolved("silent");
+        nearby.resolved("six", InetAddress.getByName("::1"), 7700, "n");
 
+        List<String> networks = new CopyOnWriteArrayList<>();
         HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         server.createContext("/v1/nearby", call -> {
             if (call.getRequestMethod().equals("POST")) told.add(call.getRequestURI().getRawQuery());
+            if (call.getRequestMethod().equals("PUT")) networks.add(call.getRequestURI().getRawQuery());
             byte[] answer = "{\"name\":\"0f\",\"port\":7701,\"network\":\"ab\"}".getBytes(UTF_8);
             call.sendResponseHeaders("Bearer secret".equals(call.getRequestHeaders().getFirst("Authorization")) ? 200 : 401, answer.length);
             call.getResponseBody().write(answer);
@@ -115,13 +110,59 @@ public final class CoreTest {
             equal(false, nearby.exchange(new Api(address, "wrong")));
             equal(true, nearby.exchange(new Api(address, "secret")));
             equal(List.of("name=a%26b%3Dc+d&address=10.0.0.2:7700&network=n%231"), told);
+            equal(List.of("a&b=c d", "silent", "six", "0f 7701 ab", "silent"), asked);
             nearby.lost("a&b=c d");
             for (int number = 0; number < 100; number++) nearby.found("crowd " + number);
             equal(true, nearby.exchange(new Api(address, "secret")));
             equal(1, told.size());
-            equal(List.of("a&b=c d", "silent", "six", "0f 7701 ab", "silent"), asked);
+            equal(List.of("stop", "crowd 36"), asked.subList(asked.size() - 2, asked.size()));
+            equal("networks=" + LocalNetworks.list(), networks.get(0));
         } finally {
             server.stop(0);
+        }
+    }
+
+    static void testAPhoneThatHasLeftHoldsUpNoOther() throws Exception {
+        List<String> asked = new CopyOnWriteArrayList<>();
+        Nearby nearby = new Nearby(new Recorder(asked));
+        nearby.found("gone");
+        nearby.lost("gone");
+        nearby.found("silent");
+        nearby.found("kiosk");
+        nearby.notResolved("gone");
+        equal(List.of("gone", "stop", "silent"), asked);
+
+        Program neverStarted = program(home(), "");
+        Thread follower = new Thread(new FutureTask<Void>(() -> {
+            nearby.follow(neverStarted);
+            return null;
+        }));
+        follower.start();
+        try {
+            await(() -> asked.contains("kiosk") ? true : null);
+        } finally {
+            follower.interrupt();
+        }
+        equal(List.of("gone", "stop", "silent", "stop", "kiosk"), List.copyOf(asked).subList(0, 5));
+    }
+
+    /** See `mobile/test` for the interfaces. */
+    static void testWiFiIsNamedToTheProgramAndMobileDataIsNot() throws Exception {
+        equal(NetworkInterface.getByName("wifi").getIndex() + ":192.0.2.7/24,", LocalNetworks.list());
+    }
+
+    /** A directory that never answers, and lists what it is asked. */
+    private record Recorder(List<String> asked) implements Nearby.Directory {
+        @Override public void announce(String name, int port, String network) {
+            asked.add(name + " " + port + " " + network);
+        }
+
+        @Override public void resolve(String name) {
+            asked.add(name);
+        }
+
+        @Override public void stopResolving() {
+            asked.add("stop");
         }
     }
 

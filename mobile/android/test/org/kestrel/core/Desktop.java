@@ -42,6 +42,8 @@ public final class Desktop implements Nearby.Directory {
     }
 
     @Override public void resolve(String name) {
-        CompletableFuture.runAsync(() -> nearby.resolved(InetAddress.getLoopbackAddress(), Integer.parseInt(peer[1]), peer[2]));
+        CompletableFuture.runAsync(() -> nearby.resolved(name, InetAddress.getLoopbackAddress(), Integer.parseInt(peer[1]), peer[2]));
     }
+
+    @Override public void stopResolving() {}
 }
