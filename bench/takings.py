@@ -3,7 +3,8 @@
 
     takings.py KESTREL SALES
 
-It prints the first and the worst later time of each call, on a full node and on a light wallet, and exits with 1 if a sum is wrong.
+It prints the first and the worst later time of each call, on a full node and on a light wallet.
+It exits with 1 if a sum is wrong.
 """
 
 import random

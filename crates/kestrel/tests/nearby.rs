@@ -27,6 +27,7 @@ fn a_phone_on_mobile_data_with_no_dns_sd_finds_the_kiosk() {
 }
 
 /// Runs the test of this name again, in a namespace that has only a bridge.
+#[expect(clippy::explicit_write, reason = "a test captures `eprintln`")]
 fn in_namespaces(test: &str, inside: fn()) {
     if std::env::var_os(INSIDE).is_some() {
         let _folder = prepare();

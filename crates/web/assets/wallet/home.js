@@ -39,7 +39,7 @@ export function home(_, { watch, left }) {
   const news = sessionStorage.getItem("news");
   sessionStorage.removeItem("news");
   return [
-    h("header.row.owner", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
+    h("header.row.owner", {}, h("div.grow", {}, person(state.wallet.address)), h("div.row.languages", {}, languageButtons())),
     news && note("good", "yes", t(news)),
     unansweredNotices({ watch, left }),
     balance,
