@@ -6,7 +6,8 @@
 //!
 //! | Module | Answers |
 //! |---|---|
-//! | `readiness` | May she sign? |
+//! | [`gates`] | May she sign, and what may her device show? |
+//! | `readiness` | What do her peers hold of her chain, and have they had their time to say? |
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
 //! | [`cash_out`] | What does it say that stalls have handed in, and are owed? |
@@ -30,6 +31,7 @@ pub mod cash_out;
 mod claims;
 pub mod contest;
 pub mod full;
+pub mod gates;
 pub mod history;
 mod identity;
 pub mod keystore;

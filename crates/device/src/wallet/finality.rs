@@ -5,6 +5,8 @@
 //! proofs. So a device that knows that it lacks some says nothing of an earlier payment but that it is final.
 //!
 //! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
+//!
+//! This module gathers the facts, and [`gates::may_show`] decides.
 
 mod old_disk;
 mod returned_claims;
@@ -17,6 +19,7 @@ use kestrel_proof::Judgement;
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::View;
+use kestrel_wallet::gates::{self, Disclosure, PaymentFacts, Recovery, Showing};
 
 use crate::node::full::Full;
 use crate::wallet::paying::Account;
@@ -80,6 +83,20 @@ impl EarlierFinality {
         self.is_old_disk && !self.has_overruled || self.guarded_root > 0
     }
 
+    /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
+    /// query, the guard's, or a newer one that an old disk has come by. Zero if there is none.
+    fn root_of_first_verdicts<D: Disk>(&self, node: &Node<D>) -> u64 {
+        let signed = self.highest_signed(node);
+        let has_newer_root = self.awaits_any_root() && signed > self.root_at_start;
+        self.certified_root.max(self.guarded_root).max(if has_newer_root { signed } else { 0 })
+    }
+
+    fn highest_signed<D: Disk>(&self, node: &Node<D>) -> u64 {
+        let held = self.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(node.highest_held());
+        let held = held.max(self.guarded_root);
+        if self.has_overruled { held } else { held.max(self.inherited_root) }
+    }
+
     /// From now on it waits only as any other disk would.
     fn forget_old_disk(&mut self) {
         (self.is_old_disk, self.awaits_root, self.certified_root, self.inherited_root) = (false, None, 0, 0);
@@ -96,13 +113,13 @@ impl<D: Disk> Wallet<D> {
     /// Whether it may say what its owner has, and that any payment is not final. The ledger has no owner,
     /// and may unless it knows that it has gone back in time.
     pub fn has_compared(&self, node: &Node<D>, cx: &Context<D>) -> bool {
-        self.may_answer_look_ups(node, cx) && !self.awaits_income()
+        gates::may_show(self.recovery(node, cx), Disclosure::Balance) == Showing::Yes
     }
 
     /// Whether it may say that a payment is unknown. That need not wait for the money of a receive that has come back, since
     /// the receive names its send, and [`Wallet::look_up_payment`] never denies that.
     pub fn may_answer_look_ups(&self, node: &Node<D>, cx: &Context<D>) -> bool {
-        self.has_compared_chain(node) && !self.lacks_earlier_finality(node, cx) && !node.is_behind_other_role()
+        gates::may_show(self.recovery(node, cx), Disclosure::Absent) == Showing::Yes
     }
 
     /// Whether its disk has been proved old, and it still lacks checkpoints by which it may have told others' balances.
@@ -121,25 +138,54 @@ impl<D: Disk> Wallet<D> {
 
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId) -> bool {
-        if node.is_behind_other_role() && (node.was_final_in_other_role(send) || !self.is_new_payment(node, send)) {
-            return false;
-        }
-        if self.may_have_been_decided(node, cx, send) {
-            return false;
-        }
-        let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
-        let is_level =
-            !self.lacks_earlier_finality(node, cx) && !self.may_have_been_reopened(node, send) && !is_unproved;
-        let has_voided_proof = node.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
-        self.has_compared_chain(node) && !has_voided_proof && (is_level || self.is_new_payment(node, send))
+        self.may_show_of(node, cx, send, Disclosure::Provisional(self.payment_facts(node, cx, send)))
     }
 
     /// Whether it may tell this verdict of a payment, which is the one that it has.
     pub fn may_tell_verdict(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId, judgement: Judgement) -> bool {
-        judgement.is_final
-            || self.may_show_provisional(node, cx, send)
-                && !node.has_lost_verdict(send)
-                && !self.has_lost_touch(node, cx)
+        if judgement.is_final {
+            return true;
+        }
+        let disclosure = Disclosure::Verdict {
+            payment: self.payment_facts(node, cx, send),
+            has_lost_proof: node.has_lost_verdict(send),
+            has_lost_touch: self.has_lost_touch(node, cx),
+        };
+        self.may_show_of(node, cx, send, disclosure)
+    }
+
+    /// Whether it will never hear how its owner's unsettled payments end. Nobody links to a closed account's phone, and the
+    /// closing may have rejected them.
+    pub fn has_lost_touch(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        let owner = cx.identity.address();
+        self.is_owner_closed(node) && !node.lattice_if_full().is_some_and(|lattice| lattice.is_closed(&owner))
+    }
+
+    fn may_show_of(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId, disclosure: Disclosure) -> bool {
+        match gates::may_show(self.recovery(node, cx), disclosure) {
+            Showing::Yes => true,
+            Showing::IfPaymentIsNew => self.is_new_payment(node, send),
+            Showing::No(_) => false,
+        }
+    }
+
+    fn recovery(&self, node: &Node<D>, cx: &Context<D>) -> Recovery {
+        Recovery {
+            has_compared_chain: self.has_compared_chain(node),
+            lacks_earlier_finality: self.lacks_earlier_finality(node, cx),
+            is_behind_other_role: node.is_behind_other_role(),
+            awaits_income: self.awaits_income(),
+        }
+    }
+
+    fn payment_facts(&self, node: &Node<D>, cx: &Context<D>, send: &BlockId) -> PaymentFacts {
+        PaymentFacts {
+            was_final_in_other_role: node.was_final_in_other_role(send),
+            may_have_been_decided: self.may_have_been_decided(node, cx, send),
+            has_voided_proof: node.role.wallet().is_some_and(|wallet| wallet.has_voided_proof(send)),
+            may_have_been_reopened: self.may_have_been_reopened(node, send),
+            is_unproved_final: self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send)),
+        }
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
@@ -195,7 +241,7 @@ impl<D: Disk> Wallet<D> {
         earlier.has_signed |= owner.has_signed();
         earlier.at_ready = at_ready;
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
-        let awaited = self.root_of_first_verdicts(node, earlier);
+        let awaited = earlier.root_of_first_verdicts(node);
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
         if let (Some(wallet), Some(at_ready), false) = (node.role.wallet(), at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
@@ -213,20 +259,12 @@ impl<D: Disk> Wallet<D> {
         self.update_old_disk_record(node, cx);
     }
 
-    /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
-    /// query, the guard's, or a newer one that an old disk has come by. Zero if there is none.
-    fn root_of_first_verdicts(&self, node: &Node<D>, earlier: &EarlierFinality) -> u64 {
-        let signed = self.highest_signed(node, earlier);
-        let has_newer_root = earlier.awaits_any_root() && signed > earlier.root_at_start;
-        earlier.certified_root.max(earlier.guarded_root).max(if has_newer_root { signed } else { 0 })
-    }
-
     /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
     fn poll_awaited_root(&mut self, node: &Node<D>, cx: &Context<D>) {
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
         let is_waiting =
             earlier.awaits_any_root() && self.has_compared_chain(node) && self.lacks_earlier_finality(node, cx);
-        let awaited = self.highest_signed(node, earlier).max(earlier.certified_root);
+        let awaited = earlier.highest_signed(node).max(earlier.certified_root);
         let wallet = node.role.wallet().zip(earlier.at_ready).filter(|_| is_waiting);
         let has_leaf = wallet.is_some_and(|(wallet, at_ready)| wallet.has_settled_to(awaited, at_ready.first_new));
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
@@ -288,7 +326,7 @@ impl<D: Disk> Wallet<D> {
         if let (None, Some(full)) = (node.role.wallet(), node.full()) {
             return self.lacks_earlier_checkpoints(node, cx, full);
         }
-        let has_news = self.root_of_first_verdicts(node, earlier) > 0;
+        let has_news = earlier.root_of_first_verdicts(node) > 0;
         // A walker may bring the leaf, and no node may ever report.
         let lacks_leaf = earlier.is_judging_again && lacks_repeated_leaf(node);
         (has_news || lacks_leaf) && !earlier.has_verdicts
@@ -300,16 +338,10 @@ impl<D: Disk> Wallet<D> {
         if full.lattice.equivocation().is_some() {
             return false;
         }
-        let signed = self.highest_signed(node, earlier);
+        let signed = earlier.highest_signed(node);
         let awaited =
             if earlier.awaits_any_root() { signed } else { signed.min(highest_offered(node, cx, full, earlier)) };
         full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
-    }
-
-    fn highest_signed(&self, node: &Node<D>, earlier: &EarlierFinality) -> u64 {
-        let held = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(node.highest_held());
-        let held = held.max(earlier.guarded_root);
-        if earlier.has_overruled { held } else { held.max(earlier.inherited_root) }
     }
 
     /// Whether a payment has come since the owner became ready, and not as part of the settled past.
@@ -325,13 +357,6 @@ impl<D: Disk> Wallet<D> {
         // Settled blocks travel without their signatures, and go in before their checkpoints.
         let is_signed = |at: Ref| lattice.stored_proof(at).is_some() || !node.is_admitting() && lattice.is_provable(at);
         lattice.find(send).is_some_and(|at| at.0 >= at_ready.first_new && is_signed(at))
-    }
-
-    /// Whether it will never hear how its owner's unsettled payments end. Nobody links to a closed account's phone, and the
-    /// closing may have rejected them.
-    pub fn has_lost_touch(&self, node: &Node<D>, cx: &Context<D>) -> bool {
-        let owner = cx.identity.address();
-        self.is_owner_closed(node) && !node.lattice_if_full().is_some_and(|lattice| lattice.is_closed(&owner))
     }
 }
 

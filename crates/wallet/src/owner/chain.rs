@@ -6,18 +6,17 @@ use kestrel_lattice::BlockId;
 use kestrel_sync::Clock;
 
 use super::Owner;
+use crate::gates::{self, ChainFacts};
 use crate::{LogEntry, Readiness, View};
 
 impl Owner {
     /// Whether she may sign without a risk of forking that she could have known of.
     pub fn readiness(&self, view: &dyn View) -> Readiness {
-        if self.stored_head(view).is_some_and(|head| self.is_unproved(view, head)) {
-            return Readiness::AwaitingLedger;
-        }
-        if self.is_overtaken(view) {
-            return Readiness::Asking;
-        }
-        self.comparison.readiness(view, self.head(view))
+        gates::may_sign(ChainFacts {
+            is_head_unproved: self.stored_head(view).is_some_and(|head| self.is_unproved(view, head)),
+            is_overtaken: self.is_overtaken(view),
+            ..self.comparison.facts(view, self.head(view))
+        })
     }
 
     /// Begins the wait for the ledger if her store has been given a head that may be a forgery.
