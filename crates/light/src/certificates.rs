@@ -11,7 +11,7 @@ const MOST: usize = 8;
 pub(crate) struct CheckedCertificates(VecDeque<(Address, NodeCertificate)>);
 
 impl CheckedCertificates {
-    /// See [`crate::query::is_trusted`].
+    /// Whether a signer is the ledger, or has a certificate that holds at this minute of the ledger's clock.
     pub fn trusts(
         &mut self,
         network: &Network,

@@ -1,4 +1,39 @@
-//! The links, and the order of work in a flush.
+//! The links, and the order of work in a flush. It hands each message to the [`Wallet`], the [`Node`] or the transport.
+//!
+//! **Invariant.** Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `calls` | the table of all that a client can ask of the wallet and the node |
+//! | `links`, `revocation`, `closed_relays`, `restarts`, `versions` | who is a neighbour, and who is refused |
+//! | `routing`, `floor`, `transit` | the messages of the [transport](kestrel_light::Transport), and who hears those that end here |
+//! | `circuits`, `expedite` | links between full nodes through light wallets, and blocks that are sent ahead |
+//! | `tip_check`, `ledger_key` | the links of a ledger that has just started, and all links after a new ledger key |
+//! | [`boat`] | files between full nodes that have no link |
+//! | `sleep` | when it next wants a flush |
+//!
+//! # Example
+//! A neighbour sends bytes that are no message. The device decides at once to hang up, and says so at its next flush.
+//!
+//! ```
+//! # use std::time::Duration;
+//! # use kestrel_lattice::town::Town;
+//! # use kestrel_store::MemoryDisk;
+//! # use kestrel_wallet::Identity;
+//! use kestrel_device::{Action, Device};
+//! use kestrel_sync::Peer;
+//!
+//! let Town { fixture, keys, .. } = Town::new(&[0, 0, 0]);
+//! let identity = Identity { key: keys[1].clone(), enrolment: Some(fixture.vouch(&keys[1])) };
+//! let mut device = Device::open_light(MemoryDisk::default(), &fixture.network, identity, [1; 32])?;
+//!
+//! let (link, now) = (Peer(1), Duration::ZERO);
+//! device.link_up(link, keys[2].public());
+//! device.receive(link, &[0xff; 3], now);
+//! assert_eq!(device.wake_at(), Some(now));
+//! assert!(device.flush(now)?.contains(&Action::Close(link)));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub mod boat;
 mod calls;

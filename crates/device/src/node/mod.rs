@@ -1,4 +1,46 @@
-//! What a device stores, and how it replicates that.
+//! What a device stores, and how it replicates that. Its *role* is a full node or a light wallet.
+//!
+//! **Invariant.** A verdict depends only on the blocks and the ledger's statements that are held, and not on the order in
+//! which they came. No method here can reach the [`Wallet`](crate::Wallet), so nothing here signs a block of the owner's.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `role`, `any_role` | all that the rest of the device needs of a role, and the one that it has |
+//! | `full` | the lattice, its gossip and sessions, stamps, and the queries of light wallets |
+//! | `light` | a light wallet's evidence and its log |
+//! | `other_role`, `role_files`, `warnings` | what survives a change of role |
+//! | `lookups`, `progress`, `room` | what the store can say of payments, of its lag, and of room for proofs |
+//! | `witness`, `late_blocks`, `vouchers` | what it keeps for its neighbours |
+//! | `standings`, `write_offs`, [`notice`] | the ledger's and the agency's word on accounts, on forks and on the programme |
+//! | `gateways`, `uplink`, `rivals`, `closing_orders` | what the ledger and its gateways tell each other |
+//!
+//! # Example
+//! A cheat has signed two rival payments. Two nodes take the blocks in opposite orders, and reject the same one.
+//!
+//! ```
+//! # use kestrel_lattice::town::Town;
+//! # use kestrel_store::MemoryDisk;
+//! # use kestrel_wallet::Identity;
+//! use kestrel_device::Device;
+//! use kestrel_lattice::{Ref, Verdict};
+//!
+//! let mut town = Town::new(&[0, 500, 0]);
+//! let loser = town.send(1, 2, 100);
+//! town.fork(1, &loser, true);
+//!
+//! let forwards = Vec::from_iter((0..town.lattice.len()).map(Ref));
+//! let backwards = Vec::from_iter(forwards.iter().copied().rev());
+//! for order in [forwards, backwards] {
+//!     let identity = Identity { key: town.keys[2].clone(), enrolment: Some(town.fixture.vouch(&town.keys[2])) };
+//!     let mut device = Device::open(MemoryDisk::default(), &town.fixture.network, identity, [1; 32])?;
+//!     for at in order {
+//!         let (id, block, proof) = (town.lattice.id(at), town.lattice.block(at), town.lattice.stored_proof(at));
+//!         device.admit(|lattice| lattice.insert(&id, &block, proof.as_ref()));
+//!     }
+//!     assert_eq!(device.payment(&loser).map(|it| it.verdict), Some(Verdict::Lost));
+//! }
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub(crate) mod any_role;
 pub(crate) mod closing_orders;

@@ -1,4 +1,40 @@
-//! What the owner does and is shown, whatever the role.
+//! What the owner does and is shown, whatever the role. Each method is lent the [`Node`] that she reads her account from.
+//!
+//! **Invariant.** She signs, and is shown a balance, only when [`kestrel_wallet::gates`] allows it. Her wallet log has each
+//! block that she signs before the node's log or any peer does, so no crash makes her sign one sequence number twice.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `paying`, `batching`, `declaring`, `wallet_log` | signing, and the log of what she has signed |
+//! | `own_chain`, `head_query`, `head_shortcut`, `waits`, `guard` | where her chain ends, which decides whether she may sign |
+//! | `finality`, `role_change`, `stand_in` | what she may have been shown before, which decides what she is shown now |
+//! | `witness`, `settled_blocks`, `codes` | getting her payment saved, and to its payee |
+//! | `requests`, `sales`, `notes`, `advising` | her till, and the requests that she has paid |
+//! | `order_tags`, `unpaid_sales` | whether a lost send was retried, as its payer and its payee find out |
+//! | `issuing`, `lost_phones` | what only the agency signs |
+//!
+//! # Example
+//! A phone starts with its key and an empty disk. The key may have signed elsewhere, so its owner waits for the ledger.
+//!
+//! ```
+//! # use kestrel_lattice::town::Town;
+//! # use kestrel_store::MemoryDisk;
+//! # use kestrel_wallet::Identity;
+//! use kestrel_device::Device;
+//! use kestrel_lattice::Hash;
+//! use kestrel_wallet::{Order, Readiness, Refusal};
+//!
+//! let Town { fixture, keys, .. } = Town::new(&[0, 500, 0]);
+//! let identity = Identity { key: keys[1].clone(), enrolment: Some(fixture.vouch(&keys[1])) };
+//! let mut device = Device::open_light(MemoryDisk::default(), &fixture.network, identity, [1; 32])?;
+//! assert_eq!(device.readiness(), Some(Readiness::AwaitingLedger));
+//!
+//! let amount = 100.try_into().expect("it is not zero");
+//! let order = Order { request: Hash([7; 32]), to: keys[2].public().address(), amount, minute: 0 };
+//! assert_eq!(device.pay(&order), Err(Refusal::NotReady));
+//! assert!(!device.has_compared(), "nor is she shown a balance");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub(crate) mod advising;
 pub(crate) mod batching;

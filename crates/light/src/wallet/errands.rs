@@ -70,7 +70,7 @@ impl LightWallet {
     }
 
     /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet. Call it after
-    /// [`LightWallet::follow_route`].
+    /// [`LightWallet::follow`].
     pub fn drop_needless_errands(&mut self, exchange: &Exchange) {
         if !self.reaches_ledger() {
             return self.end_page_fetching();
