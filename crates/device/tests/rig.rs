@@ -266,8 +266,35 @@ impl Mesh {
         }
     }
 
+    /// Replaces each message on its way with any others. That ends the last such fault, as each of the next four does.
     pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, Message) -> Vec<Message> + 'static) {
         self.meddler = Box::new(meddler);
+    }
+
+    /// Nothing that this device says arrives, though its links stay up.
+    pub fn silence(&mut self, node: usize) {
+        self.lose(move |from, _, _| from == node);
+    }
+
+    /// The same for what it says to one neighbour.
+    pub fn silence_towards(&mut self, node: usize, neighbour: usize) {
+        self.lose(move |from, to, _| (from, to) == (node, neighbour));
+    }
+
+    /// The same for all that is said to it.
+    pub fn deafen(&mut self, node: usize) {
+        self.lose(move |_, to, _| to == node);
+    }
+
+    /// No query leaves this device along a route. Floods still do.
+    pub fn drop_routed_queries_from(&mut self, node: usize) {
+        self.lose(move |from, _, message| {
+            from == node && matches!(message, Message::Light(kestrel_light::Message::Query { .. }))
+        });
+    }
+
+    fn lose(&mut self, is_lost: impl Fn(usize, usize, &Message) -> bool + 'static) {
+        self.meddle(move |from, to, message| if is_lost(from, to, &message) { Vec::new() } else { vec![message] });
     }
 
     /// One device says this to a neighbour, unseen by the meddler and with no delay.

@@ -385,7 +385,7 @@ fn a_payee_is_checked_through_another_neighbour_while_the_route_is_silent() {
     let mut mesh = Mesh::new("LGlll");
     mesh.chain(&[LEDGER, GATEWAY, PAYER, 3, 4, GATEWAY]);
     mesh.wait(10);
-    mesh.meddle(|from, to, message| if (from, to) == (PAYER, GATEWAY) { Vec::new() } else { vec![message] });
+    mesh.silence_towards(PAYER, GATEWAY);
     let nobody = order_to_nobody(&mut mesh);
     mesh.within(2, |mesh| mesh[PAYER].pay(&nobody) == Err(Refusal::UnknownPayee));
 }
@@ -492,7 +492,7 @@ fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId)
 /// Her link stays up.
 fn pay_in_a_burst_and_hang(payments: usize) -> (Mesh, BlockId) {
     let (mut mesh, last) = pay_in_a_burst(payments, &[]);
-    mesh.meddle(|from, _, message| if from == BUSY_PAYER { Vec::new() } else { vec![message] });
+    mesh.silence(BUSY_PAYER);
     (mesh, last)
 }
 
@@ -634,7 +634,7 @@ fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
     let mut mesh = Mesh::just_cut_off("LGll");
     mesh.chain(&[GATEWAY, STALL, PAYER]);
     mesh.wait(15);
-    mesh.meddle(|from, to, message| if (from, to) == (GATEWAY, STALL) { Vec::new() } else { vec![message] });
+    mesh.silence_towards(GATEWAY, STALL);
     let send = mesh.pay(PAYER, STALL, 7);
     mesh.configure(STALL, Config { light_proved_bytes: 0, ..Config::DEFAULT });
     mesh.within(1, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Waiting));

@@ -422,7 +422,7 @@ fn a_new_link_to_the_peer_does_not_pass_for_the_delivery_of_its_backlog() {
     });
     mesh.join(TOWN, NODE);
     mesh.within(20, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
-    mesh.meddle(|from, _, message| if from == TOWN { Vec::new() } else { vec![message] });
+    mesh.silence(TOWN);
     let send = mesh.pay(PAYER, NODE, 49);
     mesh.within(2, |mesh| mesh[NODE].is_in_dispute(&send));
     mesh.cut(TOWN, NODE);

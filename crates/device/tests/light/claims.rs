@@ -75,7 +75,7 @@ fn a_payer_that_replays_an_old_state_fails_the_check_and_is_not_claimed() {
     mesh.start_from(PAYER, old);
     mesh.join(PAYER, STALL);
     mesh.within(7, |mesh| mesh[PAYER].may_sign());
-    mesh.meddle(|_, to, message| if to == PAYER { Vec::new() } else { vec![message] });
+    mesh.deafen(PAYER);
     mesh.join(GATEWAY, STALL);
     mesh.wait(1);
     let send = mesh.pay(PAYER, STALL, BALANCE);

@@ -209,7 +209,7 @@ fn a_silent_stall_holds_up_only_orders_to_itself_and_only_while_its_link_lasts()
     let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
     mesh.join(PAYER, FRIEND);
     meet(&mut mesh, PAYER, STALL);
-    mesh.meddle(|from, _, message| if from == STALL { Vec::new() } else { vec![message] });
+    mesh.silence(STALL);
     let order = mesh.order(STALL, 700);
     mesh.throughout(30, |mesh| mesh[PAYER].pay(&order) == Err(Refusal::Checking));
     mesh.pay(PAYER, FRIEND, 1);

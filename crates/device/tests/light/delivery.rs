@@ -40,10 +40,7 @@ fn a_payer_who_loses_her_disk_and_comes_back_elsewhere_does_not_sign_over_what_a
             println!("{owner} behind {road}, old disk: {is_old}");
             let mut mesh = busy_road(owner, road);
             // A light wallet's own query may still be waiting for the answer to her last.
-            mesh.meddle(|from, _, message| match message {
-                Message::Light(Light::Query { .. }) if from == OWNER => Vec::new(),
-                message => vec![message],
-            });
+            mesh.drop_routed_queries_from(OWNER);
             mesh[OWNER].sync().unwrap();
             let disk = if is_old { mesh.backup(OWNER) } else { Default::default() };
             let paid = mesh.pay(OWNER, WITNESS, 500);
@@ -146,10 +143,7 @@ fn crowded_road(owner: char, road: &str, crowd: usize) -> (Mesh, std::ops::Range
 /// So many of the crowd pay before her, and so many after. She then starts on an old disk beside the other gateway.
 fn pay_in_crowd(owner: char, road: &str, before: usize, after: usize) {
     let (mut mesh, mut crowd) = crowded_road(owner, road, before + after);
-    mesh.meddle(|from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == OWNER => Vec::new(),
-        message => vec![message],
-    });
+    mesh.drop_routed_queries_from(OWNER);
     mesh[OWNER].sync().unwrap();
     let disk = mesh.backup(OWNER);
     let nobody = mesh.town.heads.len() - 1;

@@ -52,7 +52,7 @@ fn silence_on_the_route_is_no_denial() {
     let mut mesh = Mesh::new("LGl");
     mesh.chain(&[LEDGER, GATEWAY, WALLET]);
     mesh.wait(10);
-    mesh.meddle(|_, to, message| if to == WALLET { Vec::new() } else { vec![message] });
+    mesh.deafen(WALLET);
     let send = mesh.town.send(STRANGER, WALLET, 7);
     let never_signed = BlockId { seq: 9, ..send };
     mesh.publish();

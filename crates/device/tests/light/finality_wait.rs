@@ -187,7 +187,7 @@ fn a_restart_does_not_end_the_check_of_a_kiosk_that_is_cut_off() {
     let mut mesh = Mesh::new("LGll");
     mesh.join(GATEWAY, STALL);
     mesh.wait(10);
-    mesh.meddle(|from, _, message| if from == GATEWAY { Vec::new() } else { vec![message] });
+    mesh.silence(GATEWAY);
     let send = pay_stall(&mut mesh);
     mesh.within(2, |mesh| mesh.is_applied(STALL, &send) && advice(mesh, STALL, &send) == Some(Advice::Wait));
     mesh.cut_power(STALL);

@@ -218,7 +218,7 @@ fn only_a_later_payment_is_merely_unchecked_once_the_road_is_cut_or_heartbeats_s
         if is_cut {
             mesh.cut(RELAY, STALL);
         } else {
-            mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+            mesh.silence(RELAY);
         }
         mesh.within(seconds, |mesh| mesh.check(STALL, &paid) == Check::Unchecked);
         let later = mesh.pay(PAYER, STALL, 1);

@@ -224,7 +224,7 @@ fn a_new_ledger_key_leaves_an_old_disk_waiting_for_the_repeats_and_no_other() {
 fn claim_unheard(mesh: &mut Mesh) -> BlockId {
     mesh.join(OWNER, STALL);
     mesh.wait(20);
-    mesh.meddle(|from, _, message| if from == OWNER { Vec::new() } else { vec![message] });
+    mesh.silence(OWNER);
     let sends = [1, 2, 3].map(|cents| mesh.pay(STALL, OWNER, cents));
     mesh.within(100, |mesh| sends.iter().all(|send| mesh.is_claimed(OWNER, send)));
     mesh.cut_off(OWNER);

@@ -141,7 +141,7 @@ fn time_for_which_her_phone_was_paused_does_not_count_as_waiting_for_answers() {
         let [_, last] = forget_two_payments(&mut mesh);
         mesh.join(KIOSK, RELAY);
         mesh.wait(10);
-        mesh.meddle(|from, _, message| if from == KIOSK { Vec::new() } else { vec![message] });
+        mesh.silence(KIOSK);
         mesh.join(RELAY, OWNER);
         mesh.throughout(10, |mesh| !mesh[OWNER].may_sign());
         mesh.now += Duration::from_mins(3);

@@ -46,10 +46,7 @@ fn pay(mesh: &mut Mesh, payee: usize, payments: usize) -> BlockId {
 
 /// The payer's own queries may still be on her phone when it dies.
 fn drop_payer_s_queries(mesh: &mut Mesh) {
-    mesh.meddle(|from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == PAYER => Vec::new(),
-        message => vec![message],
-    });
+    mesh.drop_routed_queries_from(PAYER);
 }
 
 fn come_back(mesh: &mut Mesh, disk: MemoryDisk) {
@@ -317,7 +314,7 @@ fn a_witness_delivers_its_blocks_while_the_link_of_their_dead_payer_lingers() {
         }
         drop_payer_s_queries(&mut mesh);
         let saved = pay(&mut mesh, GATEWAY, payments);
-        mesh.meddle(|from, _, message| if from == PAYER { Vec::new() } else { vec![message] });
+        mesh.silence(PAYER);
         mesh.within(4, |mesh| mesh[LEDGER].lattice().find(&saved).is_some());
     }
 }

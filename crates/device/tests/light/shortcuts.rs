@@ -327,10 +327,7 @@ fn a_payee_at_another_node_has_the_proof_before_finality_and_without_asking() {
     let warm_up = mesh.pay(GATEWAY, 2, 1);
     mesh.within(3, |mesh| mesh.is_final(8, &warm_up));
     mesh.is_settling = false;
-    mesh.meddle(move |from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == payee => Vec::new(),
-        _ => vec![message],
-    });
+    mesh.drop_routed_queries_from(payee);
     let paid = mesh.pay(payer, payee, 5);
     mesh.within(1, |mesh| mesh.is_applied(payee, &paid));
 }

@@ -298,7 +298,7 @@ fn silent_links_that_come_and_go_do_not_stop_her_for_good() {
     for_both_roles(|mut mesh| {
         mesh.cut_power(OWNER);
         mesh.join(KIOSK, OWNER);
-        mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+        mesh.silence(RELAY);
         let order = mesh.order(KIOSK, 8);
         let churn = |mesh: &mut Mesh| {
             if mesh.now.as_millis().is_multiple_of(1500) {
@@ -784,7 +784,7 @@ fn the_wait_for_hearsay_does_not_begin_again_when_she_overrules() {
     for_both_roles(|mut mesh| {
         show_a_block_whose_parent_is_gone(&mut mesh);
         mesh.cut_power(OWNER);
-        mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+        mesh.silence(RELAY);
         mesh.chain(&[LEDGER, GATEWAY, OWNER, RELAY]);
         mesh.throughout(119, |mesh| !mesh[OWNER].can_overrule());
         mesh.within(3, |mesh| mesh[OWNER].overrule_wait().unwrap());
@@ -800,7 +800,7 @@ fn the_wait_for_hearsay_runs_while_her_store_catches_up_with_the_ledger() {
     hold_back(&mut mesh, |from, to, message| to == OWNER && (from == RELAY || matches!(message, Message::Session(_))));
     mesh.chain(&[GATEWAY, OWNER, RELAY]);
     mesh.throughout(110, |mesh| !mesh[OWNER].is_caught_up());
-    mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+    mesh.silence(RELAY);
     mesh.cut(GATEWAY, OWNER);
     mesh.join(GATEWAY, OWNER);
     mesh.throughout(9, |mesh| !mesh[OWNER].may_sign());
