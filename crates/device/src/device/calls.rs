@@ -72,8 +72,6 @@ forward! {
     fn batched_cents(&self) -> u64 = wallet(node);
 
     // wallet/codes
-    fn keep_for_payee(&self, id: BlockId) -> Option<Keep> = wallet(node, cx);
-    fn checkpoint_if_cut_off(&self) -> Option<u64> = wallet(node, cx);
     fn note_payee_checkpoint(&mut self, sale: Sale, checkpoint: Option<u64>) = wallet();
     fn chain_for_payee(&mut self, id: BlockId, payee: Address) -> Option<Keep> = wallet(node, cx);
     fn note_for_payee(&self, id: &BlockId) -> Option<NoteMessage> = wallet(node, cx);
@@ -236,6 +234,8 @@ forward! {
     fn light_wallet(&self) -> Option<&LightWallet> = node();
 
     // node/lookups
+    fn keep_for_payee(&self, id: BlockId) -> Option<Keep> = node(cx);
+    fn checkpoint_if_cut_off(&self) -> Option<u64> = node(cx);
     fn balance_checkpoint(&self) -> u64 = node();
     fn is_balance_stale(&self) -> bool = node(cx);
     fn is_look_up_stalled(&self, payee: &Address) -> bool = node(cx);

@@ -37,17 +37,17 @@
 
 pub mod boat;
 mod calls;
-pub(crate) mod circuits;
+mod circuits;
 pub(crate) mod closed_relays;
-pub(crate) mod expedite;
-pub(crate) mod floor;
-pub(crate) mod ledger_key;
-pub(crate) mod links;
-pub(crate) mod restarts;
-pub(crate) mod revocation;
-pub(crate) mod routing;
-pub(crate) mod sleep;
-pub(crate) mod tip_check;
+mod expedite;
+mod floor;
+mod ledger_key;
+mod links;
+mod restarts;
+mod revocation;
+mod routing;
+mod sleep;
+mod tip_check;
 pub(crate) mod transit;
 pub(crate) mod versions;
 
@@ -68,6 +68,7 @@ use crate::node::light::Light;
 use crate::node::standings::StandingService;
 use crate::node::write_offs::WriteOffs;
 use crate::node::{rivals, uplink};
+use crate::wallet::check_wallet_log;
 use crate::{Action, Context, GatewayMessage, Message, Node, Offence, Wallet};
 
 /// One phone, kiosk, gateway or ledger. Times are measured from its start.
@@ -125,7 +126,7 @@ impl<D: Disk> Device<D> {
             cx: Context::new(disk, identity, seed),
         };
         if device.node.role.has_owner() {
-            device.wallet.check_wallet_log(&device.node, &mut device.cx)?;
+            check_wallet_log(device.node.network(), &mut device.cx)?;
         }
         let log_format = match &device.node.role {
             AnyRole::Full(full) => full.lattice.store().format(),
@@ -361,23 +362,8 @@ impl<D: Disk> Device<D> {
     }
 }
 
-/// What it can be asked.
+/// Other events.
 impl<D: Disk> Device<D> {
-    /// Who it is.
-    pub fn identity(&self) -> &Identity {
-        &self.cx.identity
-    }
-
-    /// The bytes received since the start, by [`Message::purpose`].
-    pub fn heard(&self) -> &BTreeMap<&'static str, u64> {
-        &self.heard
-    }
-
-    /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
-    pub fn is_storage_full(&self) -> bool {
-        self.cx.storage_full
-    }
-
     /// Takes the result of a job.
     pub fn finish(&mut self, finished: Finished) {
         self.cx.has_news = true;
@@ -422,5 +408,23 @@ impl<D: Disk> Device<D> {
     /// Enrols others under a renewed certificate from now on. The caller has checked that this is the owner's voucher.
     pub fn renew_enrolment(&mut self, enrolment: Option<Enrolment>) {
         self.cx.identity.enrolment = enrolment;
+    }
+}
+
+/// What it can be asked.
+impl<D: Disk> Device<D> {
+    /// Who it is.
+    pub fn identity(&self) -> &Identity {
+        &self.cx.identity
+    }
+
+    /// The bytes received since the start, by [`Message::purpose`].
+    pub fn heard(&self) -> &BTreeMap<&'static str, u64> {
+        &self.heard
+    }
+
+    /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
+    pub fn is_storage_full(&self) -> bool {
+        self.cx.storage_full
     }
 }

@@ -1,10 +1,10 @@
 //! What the store can say by itself, whichever role it has. Whether a client may be told that is for [the wallet](crate::wallet).
 
 use kestrel_lattice::debts::{Debts, Owing};
-use kestrel_lattice::{Address, BlockId};
-use kestrel_light::LightWallet;
+use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_light::{Destination, Item, LightWallet, Want};
 use kestrel_store::Disk;
-use kestrel_wallet::{Repayment, View};
+use kestrel_wallet::{Keep, Repayment, View};
 
 use crate::node::any_role::AnyRole;
 use crate::{Context, Node};
@@ -40,7 +40,7 @@ impl<D: Disk> Node<D> {
             || self.role.wallet().is_some_and(is_known)
     }
 
-    /// For such a send, how far it has been made good if it is rejected, and the send that it repays if it is a repayment.
+    /// For a send that is held, how far it has been made good if it is rejected, and the send that it repays if it is a repayment.
     pub fn debt_of(&self, id: &BlockId) -> (Owing, Option<BlockId>) {
         if let Some(view) = self.role.wallet().map(LightWallet::view)
             && let Some(payment) = view.payment(id)
@@ -83,5 +83,34 @@ impl<D: Disk> Node<D> {
 
     pub(crate) fn was_final_in_other_role(&self, send: &BlockId) -> bool {
         self.role.other_role().finals.contains(send)
+    }
+
+    /// One of the owner's payments, for a payee who holds nothing of its proof. None if that cannot be made now.
+    pub fn keep_for_payee(&self, cx: &Context<D>, id: BlockId) -> Option<Keep> {
+        let (want, most_bytes) = (Want { item: Item::Payment(id), known: None }, cx.config.proof_bytes);
+        let evidence = match self.role.wallet() {
+            Some(wallet) => want.evidence(wallet.held(), most_bytes),
+            None => self.full()?.supply(&want, most_bytes)?,
+        };
+        if evidence.is_empty() { None } else { Some(Keep { id, evidence }) }
+    }
+
+    /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
+    pub fn checkpoint_if_cut_off(&self, cx: &Context<D>) -> Option<u64> {
+        if cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
+            return None;
+        }
+        Some(self.lattice_if_full()?.last_checkpoint().0)
+    }
+
+    /// How many of the owner's receives wait for their money.
+    pub(crate) fn waiting_receives(&self, cx: &Context<D>) -> usize {
+        if let Some(wallet) = self.role.wallet() {
+            let incoming = wallet.open_entries().filter(|(send, _)| send.account != cx.identity.address());
+            let waiting = incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting);
+            return waiting.filter(|(send, _)| wallet.confirmed_verdict(send).is_none()).count();
+        }
+        let lattice = self.lattice();
+        lattice.account(&cx.identity.address()).map_or(0, |owner| lattice.waiting_receives(owner))
     }
 }

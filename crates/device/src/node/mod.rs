@@ -59,8 +59,8 @@ pub(crate) mod room;
 pub(crate) mod standings;
 pub(crate) mod uplink;
 pub(crate) mod vouchers;
-pub(crate) mod warnings;
-pub(crate) mod witness;
+mod warnings;
+mod witness;
 pub(crate) mod write_offs;
 
 use kestrel_lattice::{Network, NodeCertificate};
@@ -106,9 +106,7 @@ impl<D: Disk> Node<D> {
             role,
         })
     }
-}
 
-impl<D: Disk> Node<D> {
     /// Its network, with the ledger key that it knows now.
     pub fn network(&self) -> &Network {
         self.role.network()

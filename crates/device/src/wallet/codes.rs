@@ -2,7 +2,7 @@
 //! no messages and no rules of its own.
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_light::{Destination, Item, Want};
+use kestrel_light::{Item, Want};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_wallet::Keep;
@@ -15,24 +15,6 @@ use crate::{Context, Node, NoteMessage, Wallet};
 const BLOCKS_FOR_FULL_NODE: u16 = 64;
 
 impl<D: Disk> Wallet<D> {
-    /// One of the owner's payments, for a payee who holds nothing of its proof. None if that cannot be made now.
-    pub fn keep_for_payee(&self, node: &Node<D>, cx: &Context<D>, id: BlockId) -> Option<Keep> {
-        let (want, most_bytes) = (Want { item: Item::Payment(id), known: None }, cx.config.proof_bytes);
-        let evidence = match node.role.wallet() {
-            Some(wallet) => want.evidence(wallet.held(), most_bytes),
-            None => node.full()?.supply(&want, most_bytes)?,
-        };
-        if evidence.is_empty() { None } else { Some(Keep { id, evidence }) }
-    }
-
-    /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
-    pub fn checkpoint_if_cut_off(&self, node: &Node<D>, cx: &Context<D>) -> Option<u64> {
-        if cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
-            return None;
-        }
-        Some(node.lattice_if_full()?.last_checkpoint().0)
-    }
-
     /// The owner has read a till's request, which may name a checkpoint.
     pub fn note_payee_checkpoint(&mut self, sale: Sale, checkpoint: Option<u64>) {
         self.last_read_sale = Some((sale, checkpoint));

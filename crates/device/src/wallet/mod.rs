@@ -9,7 +9,7 @@
 //! | `own_chain`, `head_query`, `head_shortcut`, `waits`, `guard` | where her chain ends, which decides whether she may sign |
 //! | `finality`, `role_change`, `stand_in` | what she may have been shown before, which decides what she is shown now |
 //! | `witness`, `settled_blocks`, `codes` | getting her payment saved, and to its payee |
-//! | `requests`, `sales`, `notes`, `advising` | her till, and the requests that she has paid |
+//! | `requests`, `refunding`, `sales`, `notes`, `advising` | her till and its refunds, and the requests that she has paid |
 //! | `order_tags`, `unpaid_sales` | whether a lost send was retried, as its payer and its payee find out |
 //! | `issuing`, `lost_phones` | what only the agency signs |
 //!
@@ -36,34 +36,34 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-pub(crate) mod advising;
-pub(crate) mod batching;
-pub(crate) mod codes;
-pub(crate) mod declaring;
-pub(crate) mod finality;
+mod advising;
+mod batching;
+mod codes;
+mod declaring;
+mod finality;
 pub(crate) mod guard;
-pub(crate) mod head_query;
-pub(crate) mod head_shortcut;
+mod head_query;
+mod head_shortcut;
 pub(crate) mod issuing;
-pub(crate) mod lost_phones;
-pub(crate) mod notes;
+mod lost_phones;
+mod notes;
 pub(crate) mod order_tags;
 pub(crate) mod own_chain;
-pub(crate) mod paying;
+mod paying;
 mod refunding;
 pub(crate) mod requests;
-pub(crate) mod role_change;
-pub(crate) mod sales;
-pub(crate) mod settled_blocks;
+mod role_change;
+mod sales;
+mod settled_blocks;
 mod stand_in;
-pub(crate) mod unpaid_sales;
-pub(crate) mod waits;
-pub(crate) mod wallet_log;
-pub(crate) mod witness;
+mod unpaid_sales;
+mod waits;
+mod wallet_log;
+mod witness;
 
 use std::io;
 
-use kestrel_lattice::Domain;
+use kestrel_lattice::{Domain, Network};
 use kestrel_store::{Disk, Error, WalletLog};
 use kestrel_sync::{Meter, Peer};
 use kestrel_wallet::note::Sale;
@@ -109,20 +109,6 @@ impl<D: Disk> Wallet<D> {
 }
 
 impl<D: Disk> Wallet<D> {
-    /// Refuses a wallet log of another network, whose blocks would wait for ever for their parents. It names no network,
-    /// but a block's signature holds in only one.
-    pub(crate) fn check_wallet_log(&self, node: &Node<D>, cx: &mut Context<D>) -> Result<(), Error> {
-        let (_, entries) = WalletLog::open::<LogEntry>(&mut cx.disk, &cx.identity.address())?;
-        for entry in entries {
-            if let LogEntry::Signed { block, signature, .. } = entry {
-                let (key, hash) = (cx.identity.key.public(), node.role.network().id(&block).hash);
-                let is_ours = key.signed(Domain::Block, &hash, &signature.signature);
-                return if is_ours { Ok(()) } else { Err(Error::OtherNetworkWalletLog) };
-            }
-        }
-        Ok(())
-    }
-
     /// Records durably that this key has never signed, so that its empty disk is not taken for a lost one.
     /// Call it before any link comes up, and at most once in the key's life.
     pub fn declare_new_key(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
@@ -194,4 +180,18 @@ impl<D: Disk> Wallet<D> {
             cx.note_sync(account.sync_signed());
         }
     }
+}
+
+/// Refuses a wallet log of another network, whose blocks would wait for ever for their parents. It names no network,
+/// but a block's signature holds in only one.
+pub(crate) fn check_wallet_log<D: Disk>(network: &Network, cx: &mut Context<D>) -> Result<(), Error> {
+    let (_, entries) = WalletLog::open::<LogEntry>(&mut cx.disk, &cx.identity.address())?;
+    for entry in entries {
+        if let LogEntry::Signed { block, signature, .. } = entry {
+            let (key, hash) = (cx.identity.key.public(), network.id(&block).hash);
+            let is_ours = key.signed(Domain::Block, &hash, &signature.signature);
+            return if is_ours { Ok(()) } else { Err(Error::OtherNetworkWalletLog) };
+        }
+    }
+    Ok(())
 }

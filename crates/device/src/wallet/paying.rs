@@ -386,12 +386,12 @@ impl<D: Disk> Wallet<D> {
         });
         self.retry_chain_state(node, cx);
         self.log_other_losses(node)?;
-        let waiting = self.waiting_receives(node, cx);
+        let waiting = node.waiting_receives(cx);
         self.insert_own_blocks(node, cx, None);
         self.review_own_head(node, cx);
         self.note_what_disk_had(node, cx);
         // Her receives come back from the wallet log, but their sends were only in the role's log.
-        if earlier.is_none() && (node.dropped_bytes() > 0 || self.waiting_receives(node, cx) > waiting) {
+        if earlier.is_none() && (node.dropped_bytes() > 0 || node.waiting_receives(cx) > waiting) {
             self.await_income(node, cx);
         }
         cx.failure.take().map_or(Ok(()), Err)
@@ -599,7 +599,7 @@ impl<D: Disk> Wallet<D> {
         true
     }
 
-    /// The same for its owner's account. It then signs nothing, and enrols nobody.
+    /// Whether its owner's account is known to be closed. It then signs nothing, and enrols nobody.
     pub fn is_owner_closed(&self, node: &Node<D>) -> bool {
         self.owner().is_some_and(|owner| node.is_closed(&owner.address()))
     }

@@ -122,7 +122,7 @@ impl<D: Disk> Wallet<D> {
         }
         let is_ready = self.has_compared_chain(node) && node.role.view().head().is_some();
         let lacks_proofs = node.role.wallet().is_some_and(|wallet| wallet.has_proofs_to_recover(&cx.clock));
-        let has_all = is_ready && self.waiting_receives(node, cx) == 0 && self.lost_batch().is_empty() && !lacks_proofs;
+        let has_all = is_ready && node.waiting_receives(cx) == 0 && self.lost_batch().is_empty() && !lacks_proofs;
         let (Some(account), clock) = (&mut self.account, &cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
         if has_all {
@@ -130,17 +130,6 @@ impl<D: Disk> Wallet<D> {
         } else if let (Some(wait), true) = (&mut earlier.awaits_income, is_ready) {
             wait.poll(clock);
         }
-    }
-
-    /// How many receives of hers wait for their money.
-    pub(crate) fn waiting_receives(&self, node: &Node<D>, cx: &Context<D>) -> usize {
-        if let Some(wallet) = node.role.wallet() {
-            let incoming = wallet.open_entries().filter(|(send, _)| send.account != cx.identity.address());
-            let waiting = incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting);
-            return waiting.filter(|(send, _)| wallet.confirmed_verdict(send).is_none()).count();
-        }
-        let lattice = node.lattice();
-        lattice.account(&cx.identity.address()).map_or(0, |owner| lattice.waiting_receives(owner))
     }
 
     /// Whether the owner has claimed or accepted a send that is neither held nor known to have lost.
