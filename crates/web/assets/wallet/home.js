@@ -45,7 +45,7 @@ export function home(_, { watch, left }) {
     balance,
     actions,
     noticeCard(watch),
-    h("nav.row.more", {}, MORE.map(([screen, label]) => h("a.button.small", { href: to(screen) }, t(label)))),
+    h("nav.more", {}, MORE.map(([screen, label]) => h("a.button.small", { href: to(screen) }, t(label)))),
     debtNotices({ watch, left }),
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
@@ -133,13 +133,13 @@ function byDay(payments) {
   let above = "";
   return payments.map((payment) => {
     const day = dayOf(payment) || above;
-    const heading = day !== above && h("li.day", {}, h("h3", {}, day));
+    const heading = day !== above && h("h3.day", {}, day);
     above = day;
-    return [heading, row(payment)];
+    return row(payment, heading);
   });
 }
 
-function row(payment) {
+function row(payment, heading) {
   const [{ id, direction, amount, stage: name }, moved] = [payment, movedBy(payment)];
   const isOriginFlagged = !["clean", "untraced", null].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
@@ -147,6 +147,7 @@ function row(payment) {
   const why = doubt || (["failed", "unanswered", "maybe-claimed"].includes(payment.check) && !isEarlierIncome(payment) && `check-${payment.check}`);
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
+    heading,
     h("a.row", { href: to("payment", { id }) },
       faceOf(payment.with),
       h("div.grow", {},
