@@ -24,13 +24,14 @@ import rig
 
 PAGES = ["console", "session", "households", "households?find=amal", "households?find=a+village+5", "kiosks", "rounds"]
 PAGES += ["households?find=20000000", "programmes", "mints", "cash-outs", "closings", "debtors", "double-spends"]
-PAGES += ["forfeits", "standings", "staff", "books", "enrolments"]
+PAGES += ["forfeits", "standings", "staff", "books", "enrolments", "erasures"]
 
 
 class Office:
     """A ledger and the agency's node."""
 
-    def __init__(self, kestrel: str, folder: Path) -> None:
+    def __init__(self, kestrel: str, folder: Path, data: str = "all") -> None:
+        self.data = folder / data
         self.kestrel, self.folder, self.ledger = kestrel, folder, f"{rig.HOST}:{rig.free_port()}"
         self.nodes: list[subprocess.Popen[bytes]] = []
         self.seconds: dict[str, float] = {}
@@ -46,7 +47,7 @@ class Office:
         self.wait("may_sign", True)
 
     def call(self, path: str, body: object = None, label: str | None = None) -> bytes:
-        token, address = ((self.folder / "all" / name).read_text() for name in ("api-token", "api-address"))
+        token, address = ((self.data / name).read_text() for name in ("api-token", "api-address"))
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         began = time.monotonic()
@@ -69,6 +70,9 @@ class Office:
             time.sleep(0.2)
         sys.exit(f"{field} never became {wanted}")
 
+    def books(self) -> list[Path]:
+        return list(self.data.glob("office*"))
+
     def open_pages(self, household: str, when: str) -> None:
         for path in [*PAGES, f"households/{household}"] * 3:
             self.call(path, label=f"page {when}: {path[:40]}")
@@ -87,6 +91,50 @@ def forge(kestrel: str, folder: Path, households: int) -> list[str]:
     subprocess.run([kestrel, "forge", trace.name, folder, *flags], check=True, stdout=subprocess.DEVNULL)
     with open(folder / "accounts.csv") as accounts:
         return [row["address"] for row in csv.DictReader(accounts)]
+
+
+def kiosk_list(office: Office, households: int) -> bytes:
+    """That of a new kiosk with no link. A page by the uplink has about 250 records, and is read in the same way."""
+
+    def run(*words: str) -> str:
+        done = subprocess.run([office.kestrel, *words], cwd=office.folder, check=True, capture_output=True, text=True)
+        return done.stdout.strip()
+
+    def new_key(name: str) -> str:
+        run("key", "new", "--key", f"keys/{name}.key")
+        return run("key", "public", "--key", f"keys/{name}.key")
+
+    certificate = office.ask("kiosks", {"key": new_key("kiosk"), "name": "Ford", "quota": households, "days": 9})
+    run("key", "accept", certificate["certificate"], "--network", "network.json", "--key", "keys/kiosk.key")
+    kiosk = Office(office.kestrel, office.folder, "kiosk")
+    kiosk.start("node", "kiosk", "kiosk", "--listen", f"{rig.HOST}:0")
+    try:
+        kiosk.wait("provisional", 1)
+        for number in range(households):
+            details = {"name": f"Newcomer {number}", "id_number": f"9{number:08}", "members": 1}
+            kiosk.call("enrolments", {"key": new_key(f"newcomer-{number}"), "household": details})
+        return kiosk.call("enrolments/list", b"")
+    finally:
+        kiosk.nodes[0].kill()
+        kiosk.nodes[0].wait()
+
+
+def measure_register(office: Office, addresses: list[str]) -> dict[str, bool]:
+    """Names, erasures, and a page of a list, which is compared with the erased households too."""
+    page = kiosk_list(office, 250)
+    office.call("enrolments/fetch", b"", "asking for the lists")
+    names = office.ask("names", {"addresses": addresses[-200:]}, "page of 200 names")
+    leaver = office.ask(f"households/{addresses[-1]}")["household"]["details"]
+    office.call("erasures", {"accounts": addresses[-1:]}, "erasing one household")
+    erased = office.ask("erasures", {"accounts": addresses[-201:-1]}, "erasing 200")
+    imported = office.ask("households", page, "reading 250 records")
+    office.call(f"households/{addresses[-202]}/decision", {"pay": False}, "a decision")
+    return {
+        "the names": len(names) == 200 and names[addresses[-1]]["name"] == leaver["name"],
+        "the erasures": (erased["erased"], erased["wiped"]) == (201, True),
+        "the erased number": all(leaver["phone"].encode() not in it.read_bytes() for it in office.books()),
+        "the page": imported["added"] == 250,
+    }
 
 
 def measure(office: Office, addresses: list[str]) -> list[str]:
@@ -124,6 +172,7 @@ def measure(office: Office, addresses: list[str]) -> list[str]:
         == batch["cents"]
         == office.ask("console")["money"]["redeemed"],
     }
+    checks |= measure_register(office, addresses)
     return [what for what, is_right in checks.items() if not is_right]
 
 

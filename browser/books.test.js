@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { Office, agree, click, saved } from "./office.js";
+import { Office, agree, click, nameStaff, saved } from "./office.js";
 import { sees, until } from "./rig.js";
 
 /** Two households with one ID number, at the agency's own desk, and money to pay them. */
@@ -17,22 +17,6 @@ async function withTwins(t) {
   await office.mint("1000", "Tranche A");
   await sees(office.desk, ".mint .note", "Minted");
   return office;
-}
-
-/** Signs one approver in at the desk, and returns the other's page. */
-async function nameStaff(office) {
-  const hash = await office.agency.call("staff/password", { password: "a long password" });
-  await office.agency.call("staff", { people: ["A", "B"].map((name) => ({ name, role: "approver", ...hash })) });
-  const other = await office.console(office.agency);
-  for (const [page, name] of [[office.desk, "A"], [other, "B"]]) {
-    await sees(page, ".sign-in");
-    await page.getByLabel("Name").fill(name);
-    await page.getByLabel("Password").fill("a long password");
-    await click(page, "Sign in");
-    await sees(page, "header button", "Sign out");
-  }
-  await click(other, "Staff");
-  return other;
 }
 
 describe("the books", { concurrency: 3 }, () => {
@@ -305,6 +289,14 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(desk, ".batches tr", "10.00");
 
     // The books are lost, and the stall now gives another account.
+    await click(desk, "File for the bank");
+    await sees(desk, ".batches .note.bad", "First set the currency");
+    await click(desk, "Reports");
+    await desk.locator(".currency input").fill("KES");
+    await click(desk.locator(".currency"), "Save");
+    await click(other.locator(".proposal", { hasText: "KES" }), /^Approve$/);
+    await until(async () => (await office.agency.call("books")).currency);
+    await click(desk, "Cash out");
     await saved(desk, "File for the bank");
     rmSync(join(office.rig.dir, "net/agency/office.sqlite"));
     await office.agency.call("enrolments", { key: office.rig.run("key public --key stall/key"), household: { name: "Stall", members: 1, bank: "0799000999" } });

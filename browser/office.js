@@ -40,6 +40,25 @@ export async function shots(page, name) {
   await page.setViewportSize(DESK.viewport);
 }
 
+/**
+ * Signs one approver in at the desk, and returns the other's page.
+ * @param {Office} office
+ */
+export async function nameStaff(office) {
+  const hash = await office.agency.call("staff/password", { password: "a long password" });
+  await office.agency.call("staff", { people: ["A", "B"].map((name) => ({ name, role: "approver", ...hash })) });
+  const other = await office.console(office.agency);
+  for (const [page, name] of [[office.desk, "A"], [other, "B"]]) {
+    await sees(page, ".sign-in");
+    await page.getByLabel("Name").fill(name);
+    await page.getByLabel("Password").fill("a long password");
+    await click(page, "Sign in");
+    await sees(page, "header button", "Sign out");
+  }
+  await click(other, "Staff");
+  return other;
+}
+
 export class Office {
   /** @param {import("node:test").TestContext} test */
   constructor(test) {

@@ -26,7 +26,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let registrations = addresses.iter().map(registration).collect();
         let began = Instant::now();
         let kiosk = if number <= 2 { agency } else { Address([number; 32]) };
-        books.import(&KioskList { kiosk, time: 0, ends: None, damaged: 0, registrations }, false)?;
+        books.import(
+            &KioskList { kiosk, time: 0, ends: None, damaged: 0, registrations, erasures: Vec::new() },
+            false,
+        )?;
         slowest = slowest.max(began.elapsed().as_secs_f64());
     }
     println!("{:?}; the slowest list took {slowest:.2} s", books.tally()?);

@@ -69,7 +69,14 @@ fn no_backup_replaces_one_that_has_a_kiosks_second_record_of_an_account() {
         let report = |node: &Node, name: &str, bank: &str| {
             let details = Details { name: name.into(), bank: bank.into(), ..Details::default() };
             let registrations = vec![Registration { address: Address([1; 32]), time: 0, details }];
-            let list = KioskList { kiosk: Address([9; 32]), time: 0, ends: None, damaged: 0, registrations };
+            let list = KioskList {
+                kiosk: Address([9; 32]),
+                time: 0,
+                ends: None,
+                damaged: 0,
+                registrations,
+                erasures: Vec::new(),
+            };
             node.books().import(&list, false).unwrap();
         };
         let (node, old_disk) = (Node::new(), Node::new());
@@ -163,7 +170,9 @@ fn a_flipped_bit_in_any_text_is_never_backed_up() {
     let (node, [stall, kiosk]) = (Node::new(), [1, 9].map(|it| Address([it; 32])));
     let details = Details { name: "Zubaida".into(), bank: "77001122".into(), ..Details::default() };
     let registrations = vec![Registration { address: stall, time: 1, details }];
-    node.books().import(&KioskList { kiosk, time: 1, ends: None, damaged: 0, registrations }, false).unwrap();
+    node.books()
+        .import(&KioskList { kiosk, time: 1, ends: None, damaged: 0, registrations, erasures: Vec::new() }, false)
+        .unwrap();
     node.add(2);
     let (who, call) = (
         Member { name: "Officer".into(), role: Role::Officer },

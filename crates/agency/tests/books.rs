@@ -133,7 +133,9 @@ fn a_bank_account_counts_only_from_the_stalls_own_kiosk_or_from_the_agency() {
     };
     let report = |books: &mut Books, kiosk, bank: &str| {
         let registrations = vec![Registration { address: stall, time: 0, details: details(bank) }];
-        books.import(&KioskList { kiosk, time: 0, ends: None, damaged: 0, registrations }, false).unwrap();
+        books
+            .import(&KioskList { kiosk, time: 0, ends: None, damaged: 0, registrations, erasures: Vec::new() }, false)
+            .unwrap();
         counted(books)
     };
     assert_eq!(report(&mut office.books, crooked, "666"), "");

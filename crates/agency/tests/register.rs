@@ -18,6 +18,7 @@ fn list(kiosk: u8, records: impl IntoIterator<Item = (u8, Details)>) -> KioskLis
         time: 0,
         ends: None,
         damaged: 0,
+        erasures: Vec::new(),
         registrations: records.into_iter().map(record).collect(),
     }
 }
@@ -44,7 +45,11 @@ fn lists_renewals_corrections_and_closings_in_any_order_give_one_register_and_th
                 events.shuffle(rng);
                 for event in events {
                     let whole = &lists[event % 3];
-                    let first = |count| KioskList { registrations: whole.registrations[..count].into(), ..*whole };
+                    let first = |count| KioskList {
+                        registrations: whole.registrations[..count].into(),
+                        erasures: Vec::new(),
+                        ..*whole
+                    };
                     match event {
                         0..3 => _ = books.import(whole, false).unwrap(),
                         3..6 => _ = books.import(&first(2), false).unwrap(),
@@ -102,6 +107,16 @@ fn names_places_and_numbers_are_compared_alike_in_any_script() {
         let imported = books.import(&list(9, [(1, household(one)), (2, household(other))]), false).unwrap();
         assert_eq!(imported.doubtful, usize::from(is_same), "{one} and {other}");
         assert!(!books.find(&household(one).name).unwrap().is_empty(), "{one}");
+    }
+}
+
+#[test]
+fn a_search_finds_a_phone_number_with_any_prefix_and_none_that_only_ends_alike() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    books.import(&list(9, [(1, household("A||0712000111|")), (2, household("B||0722000111|"))]), false).unwrap();
+    for (text, names) in [("0712000111", "A"), ("+254 722 000 111", "B"), ("2000111", "AB")] {
+        assert_eq!(String::from_iter(books.find(text).unwrap().into_iter().map(|it| it.details.name)), names);
     }
 }
 
@@ -560,7 +575,9 @@ fn old_books_end_a_report_only_by_an_act_that_would_end_it_in_any_books() {
 fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     drop(books);
     let downgrade = "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; DROP TABLE jobs;
-        DROP TABLE decided_kiosk_payments; DROP TABLE ended_reports; PRAGMA user_version = 9";
+        DROP TABLE decided_kiosk_payments; DROP TABLE ended_reports; DROP TABLE list_cursors; DROP TABLE erasures;
+        DROP TABLE erased_hashes; DROP TABLE erased_twins; DROP TABLE unerased_at_kiosks; DROP TABLE pending_wipes;
+        DROP TABLE unerased_copies; PRAGMA user_version = 9";
     rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
     Books::open(&folder.path().join(FILE)).unwrap()
 }

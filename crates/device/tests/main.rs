@@ -5,6 +5,7 @@ mod batches;
 mod boat;
 mod closing;
 mod debts;
+mod dispatches;
 mod golden;
 mod guard;
 mod issuing;

@@ -125,6 +125,9 @@ fn report(path: &Path, outcome: Result<Value>) -> usize {
     if news["has_more"] == true {
         println!("  Its writer had more than fits a file. The answer to this node's file has the rest.");
     }
+    if let Some(erased @ 1..) = news["erased"].as_u64() {
+        println!("  The agency has had {erased} of this kiosk's records erased.");
+    }
     if let Some(list) = news["households"].as_object() {
         let [added, doubtful, known, damaged] = ["added", "doubtful", "known", "damaged"].map(|name| &list[name]);
         println!(

@@ -12,7 +12,7 @@ mod shell;
 pub mod unused_key;
 
 pub use kestrel_device::{
-    Action, ClosingRefusal, ClosingState, Device, EncodedRoster, GATEWAYS_FILE, GatewayAnswer, GatewayList,
+    Action, ClosingRefusal, ClosingState, Device, Dispatch, EncodedRoster, GATEWAYS_FILE, GatewayAnswer, GatewayList,
     GatewayMessage, Halt, HeldOrder, Lane, Lookup, Message, NotaryReport, ROOTS_FILE, SettlementReport,
     SettlementState, TagMessage, Uplink, WaitingPayer, WinnerMessage, notice, stand_in_log,
 };

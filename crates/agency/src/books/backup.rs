@@ -12,12 +12,23 @@ use super::{Books, Error, FILE, Result, files};
 
 const MAGIC: &[u8] = b"kestrel books 1\n";
 const KIND: &str = "books";
-/// What the books never delete or change. Books that lack one of these rows of a backup do not descend from it.
+/// What the books never delete or change, but by an erasure. Books that lack one of these rows of a backup do not descend from it.
 const LASTING_ROWS: &[(&str, &str)] = &[
     // Version 4 corrected these two in place, so what one kiosk has said of an account is only counted.
-    ("address, kiosk, row_number() OVER (PARTITION BY address, kiosk)", "records"),
-    ("address, reported_by, row_number() OVER (PARTITION BY address, reported_by)", "bank_accounts"),
-    ("address, time", "corrections"),
+    (
+        "address, kiosk, row_number() OVER (PARTITION BY address, kiosk)",
+        "records WHERE address NOT IN (SELECT address FROM main.erasures)",
+    ),
+    (
+        "address, reported_by, row_number() OVER (PARTITION BY address, reported_by)",
+        "bank_accounts WHERE address NOT IN (SELECT address FROM main.erasures)",
+    ),
+    (
+        "address, time",
+        "corrections WHERE address NOT IN (SELECT address FROM main.erasures
+             UNION SELECT listed_as FROM main.second_households WHERE account IN (SELECT address FROM main.erasures))",
+    ),
+    ("address", "erasures"),
     // Those with no time are made up by a migration, from statuses that could still change.
     ("address, time, is_paid", "decisions WHERE time > 0"),
     ("address, heir, time, is_same_household", "heirs WHERE time > 0"),
@@ -87,6 +98,7 @@ impl Books {
     }
 
     /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `office-before-TIME.sqlite`.
+    /// Their erasures stay in force.
     pub fn restore(network: &Network, agency: &SecretKey, backup: &File, folder: &Path, time: u64) -> Result<()> {
         let (draft, path) = (unpack(network, agency, backup, folder)?, folder.join(FILE));
         let has_rows = |path: &Path| Self::open(path)?.has_any(|_, table| format!("SELECT 1 FROM {table}"));
@@ -94,7 +106,10 @@ impl Books {
         if !has_rows(draft.path())? && are_sound() && has_rows(&path)? {
             return Err(Error::Refused("empty-backup", "that backup is empty, and the books are not: choose another"));
         }
-        Self::open(draft.path())?.fail_restored_jobs(time)?;
+        let mut restored = Self::open(draft.path())?.with_key(agency);
+        restored.fail_restored_jobs(time)?;
+        restored.keep_erasures_of(folder)?;
+        drop(restored);
         files::install(draft, &path, time)
     }
 

@@ -1,19 +1,20 @@
 //! A kiosk's record of whom it has enrolled.
 //!
 //! Details are encrypted to the agency as they are typed, so a kiosk that is stolen gives away no names. The whole record goes
-//! to the agency as one signed file, by any means. It can be sent as often as one likes.
+//! to the agency as one signed file, by any means, or [in pages](super::uplink). It can be sent as often as one likes.
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
+use kestrel_lattice::{Address, Enrolment, Network, SecretKey};
 use kestrel_wallet::Identity;
+use rayon::iter::Either;
 use rayon::prelude::*;
 use rusqlite::{OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::sealing::{self, UNREADABLE};
-use super::{Books, Details, Error, Result, likeness};
+use super::{Books, Details, Erasure, Error, Result, likeness};
 
 const MAGIC: &[u8] = b"kestrel households 1\n";
 const RECORD: &str = "household";
@@ -52,8 +53,8 @@ pub struct Enrolled {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SignedList {
-    kiosk: Enrolment,
+pub(super) struct SignedList {
+    pub kiosk: Enrolment,
     time: u64,
     records: Vec<Vec<u8>>,
 }
@@ -70,6 +71,8 @@ pub struct KioskList {
     pub registrations: Vec<Registration>,
     /// How many more records it has that do not decrypt. The signature shows that they were damaged at the kiosk.
     pub damaged: usize,
+    /// The tombstones that it has in place of records.
+    pub erasures: Vec<Erasure>,
 }
 
 impl Books {
@@ -121,50 +124,67 @@ impl Books {
 
     /// The file for the agency. It has every record, so a list that is lost on its way needs no remedy.
     pub fn kiosk_list(&self, network: &Network, kiosk: &Identity, time: u64) -> Result<Vec<u8>> {
-        let enrolment = kiosk.enrolment.clone().filter(|_| kiosk.is_registrar(network));
-        let enrolment = enrolment.ok_or(Error::Refused("not-a-kiosk", "this node is not a kiosk"))?;
+        let rows = self.sealed_records(0)?;
+        let last = rows.last().map_or(0, |(id, _)| *id);
+        let list = SignedList::new(network, kiosk, time, rows.into_iter().map(|(_, sealed)| sealed).collect())?;
+        self.set("sent", &last.to_string())?;
+        Ok(sealing::signed_file(network, &kiosk.key, MAGIC, &list))
+    }
+
+    /// Those with a higher id than this, in order, each with its id.
+    pub(super) fn sealed_records(&self, after: u64) -> Result<Vec<(u64, Vec<u8>)>> {
         let read = |source: &str| {
-            let query = format!("SELECT id, CAST(sealed AS BLOB) FROM enrolments {source} WHERE sealed IS NOT NULL");
-            self.list(&query, [], |row| <(u64, Vec<u8>)>::try_from(row))
+            let query =
+                format!("SELECT id, CAST(sealed AS BLOB) FROM enrolments {source} WHERE sealed IS NOT NULL AND id > ?");
+            self.list(&query, [after], |row| <(u64, Vec<u8>)>::try_from(row))
         };
         let (mut rows, mut copies) = (read("NOT INDEXED")?, read("INDEXED BY copy_of_enrolments").unwrap_or_default());
-        self.set("sent", &rows.last().map_or(0, |(id, _)| *id).to_string())?;
         // If a record's two copies differ, only the agency's key can tell which is sound.
         let listed = BTreeSet::from_iter(rows.iter().map(|(_, sealed)| sealed));
         copies.retain(|(_, sealed)| !listed.contains(sealed));
         rows.extend(copies);
         rows.sort_by_key(|(id, _)| *id);
-        let list = SignedList { kiosk: enrolment, time, records: rows.into_iter().map(|(_, sealed)| sealed).collect() };
-        let mut file = postcard::to_extend(&list, MAGIC.to_vec()).expect("plain data always serialises");
-        file.extend(kiosk.key.sign(Domain::Books, &sealing::subject(network, &file[..])?).0);
-        Ok(file)
+        Ok(rows)
+    }
+}
+
+impl SignedList {
+    pub fn new(network: &Network, kiosk: &Identity, time: u64, records: Vec<Vec<u8>>) -> Result<Self> {
+        match &kiosk.enrolment {
+            Some(enrolment) if kiosk.is_registrar(network) => Ok(Self { kiosk: enrolment.clone(), time, records }),
+            _ => Err(Error::Refused("not-a-kiosk", "this node is not a kiosk")),
+        }
+    }
+
+    /// Checks that its signer is one of this agency's kiosks, and decrypts it.
+    pub fn open(self, network: &Network, agency: &SecretKey) -> Result<KioskList> {
+        let Self { kiosk, time, records } = self;
+        if !kiosk.registrar.as_ref().is_some_and(|it| it.key == kiosk.key) || !network.enrols(&kiosk) {
+            return Err(UNREADABLE);
+        }
+        let open = |sealed: &Vec<u8>| {
+            let mut record = Vec::new();
+            match sealing::open(network, agency, RECORD, &sealed[..], &mut record) {
+                Ok(()) => Some(Either::Left(record)),
+                Err(_) => Erasure::open(network, agency, sealed).map(Either::Right),
+            }
+        };
+        let parse = |record: Vec<u8>| {
+            let registration: Registration = postcard::from_bytes(&record).map_err(|_| UNREADABLE)?;
+            Ok(Registration { details: registration.details.checked()?, ..registration })
+        };
+        let (opened, erasures): (Vec<_>, Vec<_>) = records.par_iter().filter_map(open).collect();
+        let registrations = opened.into_par_iter().map(parse).collect::<Result<Vec<_>>>()?;
+        let ends = kiosk.registrar.and_then(|certificate| certificate.terms).map(|terms| u64::from(terms.ends) * 60);
+        let damaged = records.len() - registrations.len() - erasures.len();
+        Ok(KioskList { kiosk: kiosk.key.address(), time, ends, damaged, registrations, erasures })
     }
 }
 
 impl KioskList {
     /// Reads a file that one of this agency's kiosks has signed.
     pub fn open(network: &Network, agency: &SecretKey, file: &[u8]) -> Result<Self> {
-        let (signed, signature) = file.split_last_chunk().ok_or(UNREADABLE)?;
-        let SignedList { kiosk, time, records } =
-            postcard::from_bytes(signed.strip_prefix(MAGIC).ok_or(UNREADABLE)?).map_err(|_| UNREADABLE)?;
-        let is_registrar = kiosk.registrar.as_ref().is_some_and(|it| it.key == kiosk.key) && network.enrols(&kiosk);
-        if !is_registrar
-            || !kiosk.key.signed(Domain::Books, &sealing::subject(network, signed)?, &Signature(*signature))
-        {
-            return Err(UNREADABLE);
-        }
-        let open = |sealed: &Vec<u8>| {
-            let mut record = Vec::new();
-            sealing::open(network, agency, RECORD, &sealed[..], &mut record).ok()?;
-            Some(record)
-        };
-        let parse = |record: Vec<u8>| {
-            let registration: Registration = postcard::from_bytes(&record).map_err(|_| UNREADABLE)?;
-            Ok(Registration { details: registration.details.checked()?, ..registration })
-        };
-        let registrations = records.par_iter().filter_map(open).map(parse).collect::<Result<Vec<_>>>()?;
-        let ends = kiosk.registrar.and_then(|certificate| certificate.terms).map(|terms| u64::from(terms.ends) * 60);
-        Ok(Self { kiosk: kiosk.key.address(), time, ends, damaged: records.len() - registrations.len(), registrations })
+        sealing::read_signed_file(network, MAGIC, file, |list: &SignedList| list.kiosk.key)?.open(network, agency)
     }
 }
 

@@ -31,6 +31,11 @@ pub struct Details {
 }
 
 impl Details {
+    /// No other record lacks a name.
+    pub(super) fn are_erased(&self) -> bool {
+        self.name.is_empty()
+    }
+
     /// The same with no spaces around its texts, if it can be recorded.
     pub fn checked(mut self) -> Result<Self> {
         for text in [&mut self.name, &mut self.id_number, &mut self.phone, &mut self.place, &mut self.bank] {

@@ -10,6 +10,8 @@ use tempfile::NamedTempFile;
 use super::{Error, Result};
 
 const DRAFT: &str = ".office-draft-";
+/// How the name of books that a restore has replaced begins.
+pub(super) const EARLIER: &str = "office-before-";
 
 /// An empty file that only its owner can read, and that is deleted when it is dropped.
 pub(super) fn draft(folder: &Path) -> io::Result<NamedTempFile> {
@@ -35,7 +37,7 @@ pub(super) fn folder_of(path: &Path) -> &Path {
 pub(super) fn install(draft: NamedTempFile, path: &Path, mut time: u64) -> Result<()> {
     draft.as_file().sync_all()?;
     let earlier = loop {
-        let earlier = path.with_file_name(format!("office-before-{time}.sqlite"));
+        let earlier = path.with_file_name(format!("{EARLIER}{time}.sqlite"));
         if !earlier.try_exists()? && !with_suffix(&earlier, "-wal").try_exists()? {
             break earlier;
         }

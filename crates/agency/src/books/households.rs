@@ -34,10 +34,13 @@ pub struct Household {
     pub status: Status,
     /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`;
     /// a `shared-phone`, if its account is closed to `twin`, which may be another household's; `heir`, if `twin` is closed to it;
-    /// a `closed-account`, if the two are alike only by way of an account that is closed to one; or the `same-key` as `twin`.
+    /// a `closed-account`, if the two are alike only by way of an account that is closed to one; the `same-key` as `twin`;
+    /// or `erased`, if it has a number or the name that an erased `twin` had.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
+    /// Whether its details have been erased. They are then blank, and `members` says only whether it was a stall.
+    pub erased: bool,
     /// What it said. Only [`Books::stalls`] fills in the bank account.
     pub details: Details,
 }
@@ -132,12 +135,20 @@ impl Books {
             );
             self.list(&latest, [], Entry::read)?
         } else {
-            let query = format!(
-                "SELECT {COLUMNS} FROM households WHERE id_key = ? OR phone_key = ?
+            let number = Likeness::of(&Details { id_number: text.into(), phone: text.into(), ..Details::default() });
+            let by_phone = format!("SELECT {COLUMNS} FROM households WHERE phone_key = ? LIMIT {MOST_FOUND}");
+            let mut found = self.list(&by_phone, [number.rough_phone()], Entry::read)?;
+            found.retain(|entry| number.has_phone_of(&Likeness::of(&entry.details)));
+            let by_others = format!(
+                "SELECT {COLUMNS} FROM households WHERE id_key = ?
                  OR id IN (SELECT rowid FROM household_words WHERE household_words MATCH ? LIMIT {MOST_FOUND}) LIMIT {MOST_FOUND}"
             );
-            let number = Likeness::of(&Details { id_number: text.into(), phone: text.into(), ..Details::default() });
-            self.list(&query, params![number.id_number, number.rough_phone(), words.join(" ")], Entry::read)?
+            for entry in self.list(&by_others, params![number.id_number, words.join(" ")], Entry::read)? {
+                if found.len() < MOST_FOUND && !found.contains(&entry) {
+                    found.push(entry);
+                }
+            }
+            found
         };
         let statuses = self.statuses()?;
         Ok(found.into_iter().map(|entry| statuses.household(entry)).collect())
@@ -250,7 +261,8 @@ impl Books {
         let query = format!(
             "SELECT {COLUMNS} FROM households WHERE address IN (
                  SELECT address FROM households WHERE may_be_doubtful UNION ALL SELECT address FROM decisions
-                 UNION ALL SELECT address FROM closings UNION ALL SELECT heir FROM closings)"
+                 UNION ALL SELECT address FROM closings UNION ALL SELECT heir FROM closings
+                 UNION ALL SELECT address FROM erased_twins)"
         );
         let entries = self.list(&query, [], Entry::read)?;
         let entries = BTreeMap::from_iter(entries.into_iter().map(|it| (it.address.clone(), it)));
@@ -270,7 +282,11 @@ impl Books {
             let twins = twins.split_whitespace().map(str::to_owned).collect();
             decisions.entry(address).or_default().push(Decision { is_paid, twins, is_migrated });
         }
-        Ok(Facts { entries, closings, merged, decisions })
+        let mut erased_twins = BTreeMap::<String, Vec<String>>::new();
+        for (address, erased) in self.list("SELECT address, erased FROM erased_twins", [], |row| row.try_into())? {
+            erased_twins.entry(address).or_default().push(erased);
+        }
+        Ok(Facts { entries, closings, merged, decisions, erased_twins })
     }
 }
 

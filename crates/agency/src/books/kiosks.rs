@@ -6,10 +6,11 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::details::one_line;
+use super::households::parse;
 use super::{Books, Error, Result};
 
 /// A kiosk that the agency has named, or has had a list from.
-#[derive(Debug, Clone, Serialize, ToSchema)]
+#[derive(Debug, Clone, Default, Serialize, ToSchema)]
 pub struct Kiosk {
     /// Its account.
     pub address: String,
@@ -46,6 +47,11 @@ impl Books {
     pub fn keep_certificate(&self, address: &Address, certificate: &str) -> Result<()> {
         self.db.execute("UPDATE kiosks SET certificate = ? WHERE address = ?", [certificate, &address.to_string()])?;
         Ok(())
+    }
+
+    /// The addresses of all of them.
+    pub fn kiosk_addresses(&self) -> Result<Vec<Address>> {
+        self.list("SELECT address FROM kiosks", [], |row| row.get::<_, String>(0))?.iter().map(|it| parse(it)).collect()
     }
 
     /// All of them, by name.

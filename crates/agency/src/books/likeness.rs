@@ -2,6 +2,8 @@
 //!
 //! Each record is filed under some keys, and looks for others. Two are alike if one looks for a key that the other is filed under.
 
+use serde::Serialize;
+
 use super::Details;
 use super::spelling::{digits, words};
 
@@ -18,9 +20,14 @@ pub(super) struct Likeness {
     phone: Option<String>,
     name: Phrase,
     place: Phrase,
+    /// The address of an erased account, which has nothing else to compare.
+    pub erased_as: Option<String>,
+    /// The erased accounts whose hashes it matches.
+    pub erased_twins: Vec<String>,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+/// Tombstones keep hashes of these in postcard, so a new variant goes at the end, and a change loses those matches.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(super) enum Key {
     IdNumber(String),
     Phone(String),
@@ -33,6 +40,10 @@ pub(super) enum Key {
         place: String,
         has_id_number: bool,
     },
+    /// It is this erased account.
+    Erased(String),
+    /// It matches the hashes of this erased account.
+    LikeErased(String),
 }
 
 /// A name or a place. Two are the same if they differ only in their spaces, or only in the order of their words.
@@ -44,7 +55,8 @@ pub(super) struct Phrase {
 impl Likeness {
     pub fn of(details: &Details) -> Self {
         let (name, place) = (Phrase::of(&details.name), Phrase::of(&details.place));
-        Self { id_number: id_key(&details.id_number), phone: phone_key(&details.phone), name, place }
+        let (id_number, phone) = (id_key(&details.id_number), phone_key(&details.phone));
+        Self { id_number, phone, name, place, erased_as: None, erased_twins: Vec::new() }
     }
 
     pub fn filed_under(&self) -> Vec<Key> {
@@ -53,6 +65,8 @@ impl Likeness {
         keys.extend(self.phone_endings().map(Key::PhoneEnding));
         keys = self.with_names(keys);
         keys.extend(self.names(self.id_number.is_some()));
+        keys.extend(self.erased_as.clone().map(Key::Erased));
+        keys.extend(self.erased_twins.iter().cloned().map(Key::LikeErased));
         keys
     }
 
@@ -67,17 +81,27 @@ impl Likeness {
             keys.extend(self.names(true));
         }
         keys.extend(self.names(false));
+        keys.extend(self.erased_twins.iter().cloned().map(Key::Erased));
+        keys.extend(self.erased_as.clone().map(Key::LikeErased));
         keys
     }
 
     /// Whether they are alike, or at least have one name. That will do for an account and its heir.
     pub fn resembles(&self, other: &Self) -> bool {
         let filed_under = other.filed_under();
-        self.name.matches(&other.name) || self.looks_for().iter().any(|key| filed_under.contains(key))
+        self.has_name_of(other) || self.looks_for().iter().any(|key| filed_under.contains(key))
     }
 
     pub fn has_name_of(&self, other: &Self) -> bool {
-        self.name.matches(&other.name)
+        !self.name.is_blank() && self.name.matches(&other.name)
+    }
+
+    /// Whether the two numbers are the same, with or without a prefix.
+    pub fn has_phone_of(&self, other: &Self) -> bool {
+        let filed_under = other.filed_under();
+        self.looks_for()
+            .iter()
+            .any(|key| matches!(key, Key::Phone(_) | Key::PhoneEnding(_)) && filed_under.contains(key))
     }
 
     /// Whether each has an ID number, and they differ.
@@ -113,6 +137,9 @@ impl Likeness {
 
     fn names(&self, has_id_number: bool) -> Vec<Key> {
         let mut keys = Vec::new();
+        if self.name.is_blank() {
+            return keys;
+        }
         for name in [&self.name.joined, &self.name.sorted] {
             for place in [&self.place.joined, &self.place.sorted] {
                 keys.push(Key::Name { name: name.clone(), place: place.clone(), has_id_number });
@@ -130,6 +157,7 @@ impl Key {
             Self::Phone(_) | Self::PhoneEnding(_) => "phone",
             Self::Named(_, number) => number.doubt(),
             Self::Name { .. } => "name",
+            Self::Erased(_) | Self::LikeErased(_) => "erased",
         }
     }
 }

@@ -158,7 +158,8 @@ impl Books {
             twins.extend(index::entry(&self.db, twin)?);
         }
         let is_decided = statuses.of(&new.address) == Status::Ok;
-        let is_alike = |twin: &Entry| names_one_person(&likeness, twin);
+        // An erased twin may have had its name or its ID number.
+        let is_alike = |twin: &Entry| names_one_person(&likeness, twin) || twin.details.are_erased();
         if is_decided || twins.iter().any(is_alike) {
             twins.retain(is_alike);
         } else {

@@ -13,7 +13,9 @@
 //! | `second_households` | further households that have shown one key |
 //! | `households`, `grants_file` | reading and searching the register, and the file of grants that is made from it |
 //! | `lost_phones` | the phones that are reported lost, and not yet ordered closed |
-//! | `kiosks` | the kiosks' names |
+//! | `kiosks`, `account_names` | the kiosks' names, and whose any account is |
+//! | `uplink` | a kiosk's health and its list, as the agency fetches them |
+//! | `erasure`, `tombstones` | removing a household's details, here and at its kiosks |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
 //! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
@@ -21,11 +23,13 @@
 //! | `files` | putting new books in the place of others, safely |
 //! | `backup`, `sealing` | copies and lists that only the agency's key opens |
 
+mod account_names;
 mod backup;
 mod bank;
 mod desk;
 mod details;
 mod earlier_merges;
+mod erasure;
 mod files;
 mod grants_file;
 mod heirs;
@@ -44,6 +48,8 @@ mod second_households;
 mod spelling;
 mod staff;
 mod statuses;
+mod tombstones;
+mod uplink;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -56,8 +62,10 @@ use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::types::Value;
 use rusqlite::{Batch, Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior};
 
+pub use self::account_names::AccountName;
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::{Correction, Details};
+pub use self::erasure::Erasure;
 pub use self::files::remove_drafts;
 pub use self::grants_file::{GrantScale, Place};
 pub use self::households::{Doubtful, Household, Replacement, Status, Tally};
@@ -69,6 +77,8 @@ pub use self::records::Imported;
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
 pub use self::sealing::seal;
 pub use self::staff::{Member, Role, StaffChange, hash_password};
+pub use self::tombstones::{ErasureProgress, UnerasedAtKiosk};
+pub use self::uplink::{Cursor, KioskAnswer, KioskHealth, KioskQuery, Page};
 
 /// The books' file in a data folder.
 pub const FILE: &str = "office.sqlite";
@@ -88,6 +98,8 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/11-jobs.sql"),
     include_str!("schema/12-kiosk-payments.sql"),
     include_str!("schema/13-ended-reports.sql"),
+    include_str!("schema/14-list-cursors.sql"),
+    include_str!("schema/15-erasures.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;
@@ -101,6 +113,7 @@ pub struct Books {
     db: Connection,
     /// The last that were derived, with the version of the data that they are for.
     statuses: RefCell<Option<(households::DataVersion, Arc<statuses::Statuses>)>>,
+    erasure_key: Option<erasure::ErasureKey>,
 }
 
 /// Why the books did not do something. Nothing has changed.
@@ -184,7 +197,7 @@ impl Books {
         db.set_prepared_statement_cache_capacity(32);
         db.set_transaction_behavior(TransactionBehavior::Immediate);
         migrate(&mut db, MIGRATIONS)?;
-        Ok(Self { db, statuses: RefCell::default() })
+        Ok(Self { db, statuses: RefCell::default(), erasure_key: None })
     }
 
     /// Reads every page, and fails with [`Error::Damaged`] if one is.
@@ -211,7 +224,7 @@ impl Books {
     /// The same for the part that decides whom a round pays.
     pub fn check_register(&self) -> Result<()> {
         let _reading = self.one_moment()?;
-        let said = ["records", "corrections", "decisions", "heirs", "ended_reports"];
+        let said = ["records", "corrections", "decisions", "heirs", "ended_reports", "erased_hashes", "erased_twins"];
         for table in said.into_iter().chain(["second_households", "registrars", "households", "names"]) {
             self.check_integrity(table)?;
         }

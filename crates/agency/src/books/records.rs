@@ -7,9 +7,10 @@ use rusqlite::{Connection, params};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::erasure::ERASED;
 use super::{Books, Correction, Details, Error, KioskList, Registration, Result, Status, index, second_households};
 
-const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
+pub(super) const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
 const LATEST_TIME: u64 = i64::MAX as u64;
 
 /// What reading a kiosk's list has done.
@@ -33,26 +34,60 @@ struct Source<'a> {
     is_backdated: bool,
 }
 
+/// Where in a kiosk's list a record stands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ListPosition {
+    pub position: u64,
+    /// The latest time of the records before it.
+    pub time: u64,
+}
+
 impl Books {
     /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
     pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
+        self.import_from(list, is_kiosk_closed, ListPosition::default(), |_| Ok(()))
+    }
+
+    /// The same for the part of a list that begins at `next`. In the same transaction, `note_end` is told where that part ends.
+    pub(super) fn import_from(
+        &self,
+        list: &KioskList,
+        is_kiosk_closed: bool,
+        mut next: ListPosition,
+        note_end: impl FnOnce(ListPosition) -> Result<()>,
+    ) -> Result<Imported> {
         let before = self.statuses()?;
-        let (db, kiosk) = (self.db.transaction()?, list.kiosk.to_string());
+        let (db, kiosk) = (self.db.unchecked_transaction()?, list.kiosk.to_string());
         let mut imported = Imported { damaged: list.damaged, ..Imported::default() };
         let latest = "SELECT coalesce(max(time), 0) FROM records WHERE kiosk = ? AND NOT is_doubted";
-        let (latest, mut time) = (db.query_row(latest, [&kiosk], |row| row.get::<_, u64>(0))?, 0);
-        for (position, registration) in (0..).zip(&list.registrations) {
+        let latest: u64 = db.query_row(latest, [&kiosk], |row| row.get(0))?;
+        for registration in &list.registrations {
             // A kiosk's clock may have gone back, but its list is in the order of enrolment.
-            time = registration.time.clamp(time, LATEST_TIME);
-            let households = count_households(&db, &registration.address)?;
-            let source = Source { kiosk: &kiosk, position, is_doubted: is_kiosk_closed, is_backdated: time < latest };
-            add_record(&db, &Registration { time, ..registration.clone() }, source)?;
+            let (position, time) = (next.position, registration.time.clamp(next.time, LATEST_TIME));
+            next = ListPosition { position: position + 1, time };
+            let (address, households) =
+                (registration.address.to_string(), count_households(&db, &registration.address)?);
+            if self.is_erased(&address)? {
+                db.execute("INSERT OR IGNORE INTO unerased_at_kiosks VALUES (?, ?)", [&kiosk, &address])?;
+            } else {
+                let source =
+                    Source { kiosk: &kiosk, position, is_doubted: is_kiosk_closed, is_backdated: time < latest };
+                self.add_record(&Registration { time, ..registration.clone() }, source)?;
+            }
             if count_households(&db, &registration.address)? > households {
                 imported.added += 1;
             } else {
                 imported.known += 1;
             }
         }
+        self.apply_erasures(&list.erasures)?;
+        for erasure in &list.erasures {
+            db.execute(
+                "DELETE FROM unerased_at_kiosks WHERE kiosk = ? AND address = ?",
+                [&kiosk, &erasure.address.to_string()],
+            )?;
+        }
+        note_end(next)?;
         db.execute(
             "INSERT INTO kiosks (address, last_list) VALUES (?1, ?2)
              ON CONFLICT DO UPDATE SET last_list = max(coalesce(last_list, 0), ?2)",
@@ -67,14 +102,13 @@ impl Books {
 
     /// Records an enrolment at the agency's own desk. Returns false, and records nothing, if the account has a record.
     pub fn record_at_agency(&mut self, registration: Registration, agency: Address) -> Result<bool> {
-        let (db, agency) = (self.db.transaction()?, agency.to_string());
+        let (db, agency) = (self.db.unchecked_transaction()?, agency.to_string());
         if has_record(&db, &registration.address)? {
             return Ok(false);
         }
         let next = "SELECT coalesce(max(position) + 1, 0) FROM households WHERE kiosk = ?";
         let position = db.query_row(next, [&agency], |row| row.get(0))?;
-        add_record(
-            &db,
+        self.add_record(
             &Registration { details: registration.details.checked()?, ..registration },
             Source { kiosk: &agency, position, is_doubted: false, is_backdated: false },
         )?;
@@ -91,6 +125,7 @@ impl Books {
     ) -> Result<()> {
         let address = address.to_string();
         self.change_register(|| {
+            self.refuse_if_erased(&address)?;
             let present = index::entry(&self.db, &address)?.unwrap_or_default().details;
             let was_replacement = present.lost_phone;
             let Correction { name, id_number, phone, place, members, bank, lost_phone } =
@@ -102,7 +137,8 @@ impl Books {
             if was_replacement && lost_phone == Some(false) {
                 self.end_reports_of(&address, time)?;
             }
-            index::refresh(&self.db, &address)
+            index::refresh(&self.db, &address)?;
+            self.compare_with_erased(&address)
         })
     }
 
@@ -129,6 +165,7 @@ impl Books {
             twins = format!("{twins} {}", household.address);
         }
         self.change_register(|| {
+            self.refuse_if_erased(&household.address)?;
             self.db.execute(
                 "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
                 params![household.address, time, is_paid, twins],
@@ -178,6 +215,19 @@ impl Books {
         db.commit()?;
         self.keep_earlier_merges()
     }
+
+    /// The address may be that of a second household on an erased account.
+    pub fn refuse_if_erased(&self, address: &str) -> Result<()> {
+        let account = second_households::account_of(&self.db, address)?;
+        if self.is_erased(account.as_deref().unwrap_or(address))? { Err(ERASED) } else { Ok(()) }
+    }
+
+    fn add_record(&self, registration: &Registration, source: Source) -> Result<()> {
+        if insert_record(&self.db, registration, source)? {
+            self.compare_with_erased(&registration.address.to_string())?;
+        }
+        Ok(())
+    }
 }
 
 /// How many have shown this account's key.
@@ -192,11 +242,12 @@ fn has_record(db: &Connection, address: &Address) -> Result<bool> {
     Ok(db.prepare_cached("SELECT 1 FROM records WHERE address = ? AND rank < 2")?.exists([address.to_string()])?)
 }
 
-fn add_record(
+/// Says whether that has changed anything but a bank account.
+fn insert_record(
     db: &Connection,
     registration: &Registration,
     Source { kiosk, position, is_doubted, is_backdated }: Source,
-) -> Result<()> {
+) -> Result<bool> {
     let Details { name, id_number, phone, place, members, bank, lost_phone } = &registration.details;
     let (address, time) = (registration.address.to_string(), registration.time);
     if !bank.is_empty() {
@@ -222,11 +273,12 @@ fn add_record(
         is_doubted,
         is_backdated
     ];
-    if upsert.execute(values)? > 0 {
+    let is_changed = upsert.execute(values)? > 0;
+    if is_changed {
         let contested =
             "INSERT OR IGNORE INTO registrars SELECT address, NULL FROM records WHERE address = ? AND kiosk != ?";
         db.prepare_cached(contested)?.execute([&address, kiosk])?;
         index::refresh(db, &address)?;
     }
-    Ok(())
+    Ok(is_changed)
 }

@@ -10,7 +10,9 @@ use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
-use kestrel_lattice::{Hash, Network, SecretKey};
+use kestrel_lattice::{Domain, Hash, Network, PublicKey, SecretKey, Signature};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha512};
 
 use super::{Error, Result};
@@ -72,6 +74,29 @@ pub fn open(
 /// What is signed for a file. Anybody can encrypt to the agency, so only this says who made it.
 pub fn subject(network: &Network, file: impl Read) -> Result<Hash> {
     Ok(network.subject(blake3::Hasher::new().update_reader(file)?.finalize().as_bytes()))
+}
+
+/// A file that starts with `magic`, which says what kind it is, and ends with a signature of all the rest.
+pub fn signed_file(network: &Network, signer: &SecretKey, magic: &[u8], contents: &impl Serialize) -> Vec<u8> {
+    let mut file = postcard::to_extend(contents, magic.to_vec()).expect("plain data always serialises");
+    let subject = subject(network, &file[..]).expect("bytes in memory can always be read");
+    file.extend(signer.sign(Domain::Books, &subject).0);
+    file
+}
+
+/// Reads that. `signer` says whose signature it must have.
+pub fn read_signed_file<T: DeserializeOwned>(
+    network: &Network,
+    magic: &[u8],
+    file: &[u8],
+    signer: impl FnOnce(&T) -> PublicKey,
+) -> Result<T> {
+    let (signed, signature) = file.split_last_chunk().ok_or(UNREADABLE)?;
+    let contents = postcard::from_bytes(signed.strip_prefix(magic).ok_or(UNREADABLE)?).map_err(|_| UNREADABLE)?;
+    if !signer(&contents).signed(Domain::Books, &subject(network, signed)?, &Signature(*signature)) {
+        return Err(UNREADABLE);
+    }
+    Ok(contents)
 }
 
 fn info(network: &Network, kind: &str) -> Vec<u8> {

@@ -27,6 +27,8 @@ pub(super) struct Facts {
     pub merged: BTreeSet<String>,
     /// By address, the earliest first.
     pub decisions: BTreeMap<String, Vec<Decision>>,
+    /// By address, the erased accounts whose hashes it matches.
+    pub erased_twins: BTreeMap<String, Vec<String>>,
 }
 
 pub(super) struct Decision {
@@ -128,11 +130,20 @@ impl Statuses {
     pub fn household(&self, Entry { address, shared_account, kiosk, time, details, .. }: Entry) -> Household {
         let doubt = self.accounts.get(&address).and_then(|(_, verdict)| verdict.doubt).map(str::to_owned);
         let (status, twin) = (self.of(&address), self.twins_of(&address).first().cloned());
-        Household { address, shared_account, kiosk, time, status, doubt, twin, details }
+        Household { address, shared_account, kiosk, time, status, doubt, twin, erased: details.are_erased(), details }
     }
 }
 
 impl Facts {
+    fn likeness(&self, entry: &Entry) -> Likeness {
+        let mut likeness = Likeness::of(&entry.details);
+        likeness.erased_twins = self.erased_twins.get(&entry.address).cloned().unwrap_or_default();
+        if entry.details.are_erased() {
+            likeness.erased_as = Some(entry.address.clone());
+        }
+        likeness
+    }
+
     fn successions(&self) -> Vec<Succession<'_>> {
         let (mut closed_to, mut unread) = (BTreeMap::<&str, Vec<_>>::new(), Vec::new());
         for entry in self.entries.values() {
@@ -289,6 +300,7 @@ impl<'a> Succession<'a> {
     fn doubt_beside(&self, twin: &Self) -> &'static str {
         match shared_detail(self.latest(), twin.latest()) {
             Some(detail) => detail,
+            None if twin.latest().details.are_erased() => "erased",
             None if twin.host.is_some_and(|host| has(&self.accounts, &host.address)) => "heir",
             None => "closed-account",
         }
@@ -309,7 +321,7 @@ impl Judging<'_> {
         let kind = Kind::of(succession.latest());
         let guests = self.guests.get(succession.latest().address.as_str()).into_iter().flatten();
         let likenesses =
-            Vec::from_iter(succession.accounts.iter().chain(guests).map(|entry| Likeness::of(&entry.details)));
+            Vec::from_iter(succession.accounts.iter().chain(guests).map(|entry| self.facts.likeness(entry)));
         let twins = self.twins(kind, &likenesses);
         let verdict = self.verdict(succession, &twins);
         let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };

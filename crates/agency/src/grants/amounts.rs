@@ -6,7 +6,7 @@
 use kestrel_lattice::Amount;
 
 use super::Fault;
-use super::currency::SIGNS;
+use super::currency::{SIGNS, is_customary_code};
 
 /// The zero of each script's digits: Arabic, Persian, Devanagari, Bengali, Tamil, Thai, Lao, Burmese, Khmer and full width.
 const ZEROS: [u32; 10] = [0x660, 0x6f0, 0x966, 0x9e6, 0xbe6, 0xe50, 0xed0, 0x1040, 0x17e0, 0xff10];
@@ -156,13 +156,13 @@ impl Notation {
     }
 }
 
-/// A sign such as `$` or `US$`, or three capitals. Other letters, such as the k of 5k, may change the amount.
+/// A sign such as `$` or `US$`, three capitals, or a customary code such as `KSh`. Other letters, such as the k of 5k, may change the amount.
 fn is_currency(label: &str) -> bool {
     let is_capitals =
         |letters: &str, count| letters.len() == count && letters.bytes().all(|byte| byte.is_ascii_uppercase());
     match label.strip_suffix(|last| SIGNS.contains(last)) {
         Some(country) => country.is_empty() || is_capitals(country, 2),
-        None => is_capitals(label, 3),
+        None => is_capitals(label, 3) || is_customary_code(label),
     }
 }
 

@@ -22,6 +22,11 @@ const CUSTOMARY_CODES: &[(&str, &str)] = &[
     ("RMB", "CNY"),
 ];
 
+/// In any capitals.
+pub(super) fn is_customary_code(label: &str) -> bool {
+    CUSTOMARY_CODES.iter().any(|(customary, _)| customary.eq_ignore_ascii_case(label))
+}
+
 /// The currencies that a code may stand for, in any capitals. Other short words, such as `cts` or `mil`, stand for none.
 fn meanings(code: &str) -> Vec<Currency> {
     let code = code.to_ascii_uppercase();

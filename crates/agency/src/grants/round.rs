@@ -396,7 +396,8 @@ impl ConfirmedLines {
         self.0.is_empty()
     }
 
-    fn contains(&self, line: u64) -> bool {
+    /// Whether a person has confirmed this line.
+    pub fn contains(&self, line: u64) -> bool {
         self.0.iter().any(|lines| lines.contains(&line))
     }
 }

@@ -39,6 +39,7 @@ pub mod boat;
 mod calls;
 mod circuits;
 pub(crate) mod closed_relays;
+pub(crate) mod dispatches;
 mod expedite;
 mod floor;
 mod ledger_key;
@@ -76,6 +77,7 @@ pub struct Device<D: Disk> {
     wallet: Wallet<D>,
     node: Node<D>,
     circuits: circuits::Circuits,
+    dispatches: dispatches::Dispatches,
     expediter: expedite::Expediter,
     /// How often each key has linked up lately.
     link_ups: Meter,
@@ -113,6 +115,7 @@ impl<D: Disk> Device<D> {
             wallet,
             node,
             circuits: circuits::Circuits::new(seed),
+            dispatches: dispatches::Dispatches::default(),
             expediter: expedite::Expediter::new(),
             link_ups: links::meter(),
             restarts: restarts::Restarts::default(),
@@ -265,6 +268,10 @@ impl<D: Disk> Device<D> {
             }
             Some(Message::Expedited(evidence)) => {
                 self.hear_expedited(peer, evidence);
+                Ok(())
+            }
+            Some(Message::Dispatch(dispatch)) => {
+                self.hear_dispatch(peer, dispatch);
                 Ok(())
             }
             Some(Message::Closing(message)) => self.node.hear_closing_message(&mut self.cx, peer, message),

@@ -7,6 +7,7 @@ use kestrel_lattice::Address;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::names::Names;
 use crate::client::agrees;
 use crate::client::api::Api;
 use crate::client::words::{amount, list, money, text};
@@ -84,13 +85,14 @@ fn summary(api: &Api, account: Address, heir: Address, agency: Address) -> Strin
 }
 
 /// A closing must not wait for the books or for a peer, so this says what it can.
-fn describe(api: &Api, address: Address) -> String {
+pub(super) fn describe(api: &Api, address: Address) -> String {
     let report = match api.get(&format!("households/{address}")) {
         Ok(report) => report,
         Err(error) => return format!("{address}, which cannot be looked up: {error}"),
     };
     let whose = match &report["household"]["details"] {
         Value::Null => "Not in the register".to_owned(),
+        _ if report["household"]["erased"] == true => "Its details have been erased".to_owned(),
         details => {
             let [name, id_number, place] = ["name", "id_number", "place"].map(|name| text(&details[name]));
             format!("{name:?}, ID number {id_number:?}, place {place:?}, members {}", details["members"])
@@ -109,9 +111,13 @@ fn describe(api: &Api, address: Address) -> String {
 
 pub fn list_closings(api: &Api) -> Result<()> {
     let answer = super::patiently(|| api.get("closings"))?;
+    let names = Names::of(api, list(&answer["closings"]).flat_map(|it| [&it["account"], &it["heir"]]));
     for closing in list(&answer["closings"]) {
         let [state, account, heir] = ["state", "account", "heir"].map(|name| text(&closing[name]));
         println!("{state:<10} {account} to {heir} {:>12}", amount(&closing["forwarded"]));
+        if names.has(account) || names.has(heir) {
+            println!("{:<10} {} to {}", "", names.get(account), names.get(heir));
+        }
     }
     println!("{} accounts are closed.", answer["closed"]);
     for account in list(&answer["void_vouchers"]) {

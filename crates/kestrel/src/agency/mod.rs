@@ -3,9 +3,12 @@
 pub mod books;
 mod closing;
 mod compensate;
+mod erase;
 mod export;
 mod founding;
 mod grants;
+mod kiosks;
+mod names;
 mod notice;
 mod overpayments;
 mod programmes;
@@ -73,6 +76,10 @@ pub enum Command {
     Close(closing::Args),
     /// At the agency's running node, list the closed accounts and the orders that wait
     Closings(Node),
+    /// At the agency's running node, show how each kiosk is, or fetch their lists of households
+    Kiosks(kiosks::Args),
+    /// At the agency's running node, erase households' details for good, or show how far that has got
+    Erase(erase::Args),
     /// Review the losses from before an upgrade, which nobody repays unless you say so
     WriteOff(write_off::Args),
     /// Decide about the grants that an earlier version made for missing sends
@@ -104,6 +111,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Grants(args) => grants::run(&args),
         Command::Notice(args) => notice::run(args),
         Command::Close(args) => closing::close(&args),
+        Command::Kiosks(args) => kiosks::run(&args),
+        Command::Erase(args) => erase::run(&args),
         Command::WriteOff(args) => write_off::run(&args),
         Command::Overpayments(args) => overpayments::run(&args),
         Command::Closings(node) => closing::list_closings(&node.api()?),

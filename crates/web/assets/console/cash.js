@@ -93,21 +93,24 @@ function owedList({ next, stalls, owed }, outcome, draw) {
 function batchRow({ number, time, cents, state: name }, outcome, draw) {
   /** @param {boolean} copy */
   const take = (copy) => attempt(outcome, async () => {
-    if (copy && !confirm(t("copy-confirm", { prefix: `K${number}-` }))) return null;
+    if (copy && name !== "paid" && !confirm(t("copy-confirm", { prefix: `K${number}-` }))) return null;
+    if (!copy && !(await call("books")).currency) return note("bad", "warning", t("needs-currency"));
     try {
       await save(`${copy ? "COPY-of-" : ""}bank-${number}.csv`, `cash-outs/${number}/file`, { body: { copy } }).finally(draw);
     } catch (/** @type {any} */ error) {
       if (error.code !== "no-record") throw error;
       return offerAccounts(number, outcome);
     }
-    return note("plain", "sending", t("file-taken"));
+    return name === "paid" ? note("care", "warning", t("copy-of-paid")) : note("plain", "sending", t("file-taken"));
   });
   const markPaid = attempt(outcome, async () => {
     if (confirm(t("paid-confirm", { amount: money(cents) }))) await call(`cash-outs/${number}/paid`, { method: "POST" }).finally(draw);
   });
+  /** @param {MouseEvent} event The second click of a double click on "File for the bank" lands here. */
+  const markPaidOnce = (event) => event.detail < 2 && markPaid(event);
   const actions = h("div.row", {},
     name === "ready" && h("button.small", { onclick: take(false) }, icon("in"), t("take-file")),
-    name === "sent" && h("button.small", { onclick: markPaid }, t("mark-paid")),
+    name === "sent" && h("button.small", { onclick: markPaidOnce }, t("mark-paid")),
     ["sent", "paid"].includes(name) && h("button.small", { onclick: take(true) }, t("take-copy")),
   );
   return [`K${number}`, when(time), money(cents), stage(STAGES[name], t(`batch-${name}`)), actions];

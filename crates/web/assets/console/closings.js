@@ -4,7 +4,8 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { attempt, card, field, listed, person, table } from "./parts.js";
+import { describe } from "./names.js";
+import { attempt, card, field, listed, personLink, state, table } from "./parts.js";
 import { returnsCard } from "./returns.js";
 
 /** @typedef {{account: string, heir: string, state: string, forwarded: number}} Closing */
@@ -17,7 +18,7 @@ import { returnsCard } from "./returns.js";
 export function closings(_parts, watch) {
   const list = h("div.stack");
   /** @param {Closing} closing */
-  const row = (closing) => [person(closing.account), person(closing.heir), t(`closing-${closing.state}`), money(closing.forwarded)];
+  const row = (closing) => [personLink(closing.account), personLink(closing.heir), t(`closing-${closing.state}`), money(closing.forwarded)];
   watch(async () => {
     const answer = /** @type {?{closings: Closing[]}} */ (await listed("closings"));
     if (!answer) return;
@@ -35,9 +36,10 @@ export function closings(_parts, watch) {
  * @returns {Promise<?Element>}
  */
 export async function close(account, heir, sameHousehold) {
-  if (!confirm(t("close-confirm", { account, heir }))) return null;
-  const { state } = /** @type {Closing} */ (await call("closings", { body: { account, heir, same_household: sameHousehold } }));
-  return state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${state}`));
+  const [whose, whoseHeir] = await describe([account, heir]);
+  if (!confirm(t("close-confirm", { account: whose, heir: heir === state.node.agency ? t("agency") : whoseHeir }))) return null;
+  const closing = /** @type {Closing} */ (await call("closings", { body: { account, heir, same_household: sameHousehold } }));
+  return closing.state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${closing.state}`));
 }
 
 /**

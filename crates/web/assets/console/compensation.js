@@ -7,7 +7,7 @@ import { count, money, t, toCents } from "../common/text.js";
 import { close } from "./closings.js";
 import { contests } from "./contests.js";
 import { overpayments } from "./overpayments.js";
-import { attempt, card, field, listed, person, state, table } from "./parts.js";
+import { attempt, card, field, listed, personLink, state, table } from "./parts.js";
 import { writeOff } from "./write-off.js";
 
 /** @typedef {{account: string, heir: ?string, lost: number, short: number, stuck: number}} Debtor */
@@ -25,7 +25,7 @@ export function compensation(_parts, watch) {
   /** @param {Debtor} debtor */
   const row = ({ account, heir, lost, short, stuck }) => {
     const onclick = attempt(outcome, () => close(account, state.node.agency));
-    return [person(account), money(lost), money(short + stuck), heir ? person(heir) : h("button.small", { onclick }, t("close-to-agency"))];
+    return [personLink(account), money(lost), money(short + stuck), heir ? personLink(heir) : h("button.small", { onclick }, t("close-to-agency"))];
   };
   watch(async () => {
     const answer = /** @type {?{count: number, debtors: Debtor[]}} */ (await listed("debtors"));
@@ -70,7 +70,7 @@ async function dryRun(terms, outcome) {
 
 /** @param {HeldPayee[]} held */
 export const heldTable = (held) =>
-  held.length > 0 && table(["payee", "amount#", "fault"], held.map(({ address, cents, code }) => [person(address), money(cents), t(`fault-${code}`)]));
+  held.length > 0 && table(["payee", "amount#", "fault"], held.map(({ address, cents, code }) => [personLink(address), money(cents), t(`fault-${code}`)]));
 
 /**
  * For whom a dry run would pay, and whom.
@@ -79,10 +79,10 @@ export const heldTable = (held) =>
  */
 export function planSummary(plan) {
   /** @param {Case} it */
-  const row = (it) => [person(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
+  const row = (it) => [personLink(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
   return [
     plan.cases.length > 0 && table(["account", "inherited#", "cap#", "repaid#", "owed#", "payable#"], plan.cases.map(row)),
-    plan.payees.length > 0 && table(["payee", "amount#"], plan.payees.map(({ address, cents }) => [person(address), money(cents)])),
+    plan.payees.length > 0 && table(["payee", "amount#"], plan.payees.map(({ address, cents }) => [personLink(address), money(cents)])),
     heldTable(plan.held),
     plan.forfeits > 0 && h("p", {}, t("forfeits-payable", { amount: money(plan.forfeits) })),
     plan.above_caps > 0 && note("care", "warning", t("above-caps", { above: money(plan.above_caps) })),

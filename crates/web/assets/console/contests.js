@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
-import { attempt, card, person, table } from "./parts.js";
+import { attempt, card, personLink, table } from "./parts.js";
 import { codeField } from "./swap.js";
 
 /**
@@ -48,7 +48,7 @@ export function contestSummary({ payer, payee, cents, state, sales, payments, pr
   const rows = notes.map(({ request, time, words }) => [h("span.code", {}, request ?? "–"), when(time), h("bdi", {}, words)]);
   const verdict = proved ? note("good", "yes", t("contest-proved", { sales, payments })) : note("care", "warning", t("contest-unproved", { sales, payments }));
   return [
-    table(["write-off-payer", "payee", "amount#"], [[person(payer), person(payee), money(cents)]]),
+    table(["write-off-payer", "payee", "amount#"], [[personLink(payer), personLink(payee), money(cents)]]),
     rows.length > 0 && table(["note-request", "note-time", "note-words"], rows),
     state === "discharged" ? verdict : note(state === "signed" ? "care" : "good", state === "signed" ? "wait" : "yes", t(`contest-${state}`)),
   ];

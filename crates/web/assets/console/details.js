@@ -5,7 +5,7 @@ import { count, t } from "../common/text.js";
 import { field, person } from "./parts.js";
 
 /** @typedef {{name: string, id_number: string, phone: string, place: string, members: number, bank: string, lost_phone: boolean}} Details */
-/** @typedef {{address: string, shared_account: ?string, kiosk: string, time: number, status: string, doubt: ?string, twin: ?string, details: Details}} Household */
+/** @typedef {{address: string, shared_account: ?string, kiosk: string, time: number, status: string, doubt: ?string, twin: ?string, erased: boolean, details: Details}} Household */
 
 /** @type {("name" | "id_number" | "phone" | "place" | "members" | "bank")[]} */
 const NAMES = ["name", "id_number", "phone", "place", "members", "bank"];
@@ -30,13 +30,13 @@ export function detailFields(details) {
 }
 
 /** @param {{address: string, details: Details}} household */
-export const householdLink = ({ address, details }) => h("a", { href: `#/household/${address}` }, h("bdi", {}, details.name));
+export const householdLink = ({ address, details }) => h("a", { href: `#/household/${address}` }, h("bdi", {}, details.name || t("erased-household")));
 
 /** @param {Household} household */
 export function detailList(household) {
   const { details } = household;
   /** @param {(typeof NAMES)[number]} name */
   const shown = (name) => (name === "name" ? householdLink(household) : h("bdi", {}, name === "members" ? count(details.members) : details[name]));
-  const given = NAMES.filter((name) => details[name] !== "");
-  return h("div.stack.branch", {}, person(household.shared_account ?? household.address), h("dl", {}, given.map((name) => [h("dt", {}, t(`detail-${name}`)), h("dd", {}, shown(name))])));
+  const given = NAMES.filter((name) => (household.erased ? name === "name" : details[name] !== ""));
+  return h("div.stack.branch", {}, person(household.shared_account ?? household.address, false), h("dl", {}, given.map((name) => [h("dt", {}, t(`detail-${name}`)), h("dd", {}, shown(name))])));
 }

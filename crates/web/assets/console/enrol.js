@@ -10,7 +10,7 @@ import { codeField, codeToGive } from "./swap.js";
 
 /** @typedef {{address: string, voucher: string, code: string, new: boolean, twin: ?string, details_ignored: boolean}} Enrolled */
 /** @typedef {{enrolled: number, unsent: number, latest: {address: string, time: number}[]}} Desk */
-/** @typedef {{desk: Desk, allowance: ?{quota: number, used: number, ends: number}, key: string}} Enrolments */
+/** @typedef {{desk: Desk, allowance: ?{quota: number, used: number, ends: number}, key: string, closed: boolean}} Enrolments */
 
 const WARN_OF_END_S = 30 * 86_400;
 
@@ -85,13 +85,14 @@ function voucher({ address, voucher, code, new: isNew, twin, details_ignored: ar
 function kioskCards(watch) {
   const [summary, terms, renewal, outcome] = [h("div.stack"), h("div.stack"), h("div.stack"), h("div.stack", { role: "status" })];
   watch(async () => {
-    const { desk, allowance, key } = /** @type {Enrolments} */ (await call("enrolments"));
+    const { desk, allowance, key, closed } = /** @type {Enrolments} */ (await call("enrolments"));
     show(
       summary,
       desk.unsent > 0 ? note("care", "sending", t("list-unsent", { count: count(desk.unsent) })) : h("p.soft", {}, t("list-sent")),
       desk.latest.length > 0 && table(["account", "date"], desk.latest.map(({ address, time }) => [person(address), when(time)])),
     );
-    show(terms, allowance ? allowanceNote(allowance) : h("p.soft", {}, t("terms-none")));
+    if (closed) show(terms, note("bad", "warning", t("problem-kiosk-closed")));
+    else show(terms, allowance ? allowanceNote(allowance) : h("p.soft", {}, t("terms-none")));
     if (!renewal.firstChild) show(renewal, renewalForm(key));
   });
   const onclick = attempt(outcome, async () => {

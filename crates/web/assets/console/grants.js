@@ -5,11 +5,12 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
-import { attempt, card, explain, failure, field, table, tile } from "./parts.js";
+import { attempt, card, explain, failure, field, personLink, table, tile } from "./parts.js";
 import { placeList } from "./places.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
+const FAULT_COLUMNS = ["line#", "fault", "payee"];
 const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "heir-listed", "paid-twin", "lost-records", "closed-to-agency", "closing-waits", "closing-lapsed", "reported-lost", "paid-by-kiosk", "unusual-amount", "repeat"];
 
 /**
@@ -93,9 +94,9 @@ async function dryRun(round, outcome) {
 
 /**
  * How the file was read, and what looks like a mistake.
- * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number}} plan
+ * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, confirmed: {line: number, address: string, cents: number}[]}} plan
  */
-export function summary({ columns, amounts, warnings, strangers }) {
+export function summary({ columns, amounts, warnings, strangers, confirmed }) {
   const warning = ({ code, rows, lines, column }) => {
     const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
     return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
@@ -105,22 +106,37 @@ export function summary({ columns, amounts, warnings, strangers }) {
     amounts && h("p.soft", {}, t("spread", { smallest: money(amounts.smallest), median: money(amounts.median), largest: money(amounts.largest) })),
     warnings.map(warning),
     strangers > 0 && note("care", "warning", t("warning-strangers", { count: count(strangers) })),
+    confirmed.length > 0 && h("div.stack.confirmed", {},
+      note("care", "warning", t("warning-confirmed", { count: count(confirmed.length) })),
+      table(["line#", "payee", "amount#"], confirmed.slice(0, MOST_FAULTS).map(({ line, address, cents }) => [count(line), personLink(address), money(cents)])),
+    ),
   ];
+}
+
+/** @typedef {{line: number, address: ?string, code: string, first_line: ?number, paid: ?number, also: BadRow[]}} BadRow */
+
+/** @param {BadRow} fault */
+const reason = ({ code, first_line, paid }) => t(`fault-${code}`, { line: first_line ?? 0, amount: money(paid ?? 0) });
+
+/** @type {(fault: BadRow, box?: unknown) => unknown[]} */
+const faultRow = (fault, box) => [count(fault.line), [reason(fault), fault.also.map((other) => h("div", {}, reason(other))), box], fault.address && personLink(fault.address)];
+
+/**
+ * The rows that would be left out, for an approver, who cannot tick them.
+ * @param {BadRow[]} faults
+ */
+export function leftOutList(faults) {
+  return faults.length > 0 && [table(FAULT_COLUMNS, faults.slice(0, MOST_FAULTS).map((fault) => faultRow(fault))), faults.length > MOST_FAULTS && h("p.soft", {}, t("more-faults"))];
 }
 
 /**
  * A row that is held back has a box to tick. There is none that ticks them all, since that would pay a round twice.
- * @param {{line: number, code: string, first_line: ?number, paid: ?number, also: object[]}[]} faults
+ * @param {BadRow[]} faults
  * @param {Round} round
  * @param {Element} outcome
  */
 function faultList(faults, round, outcome) {
-  const reason = ({ code, first_line, paid }) => t(`fault-${code}`, { line: first_line ?? 0, amount: money(paid ?? 0) });
-  const row = (fault) => {
-    const { line, code, also } = fault;
-    const box = HELD_BACK.includes(code) && h("label.row", {}, h("input", { type: "checkbox", name: "line", value: line }), t("confirm-row"));
-    return [count(line), [reason(fault), also.map((other) => h("div", {}, reason(other))), box]];
-  };
+  const row = (fault) => faultRow(fault, HELD_BACK.includes(fault.code) && h("label.row", {}, h("input", { type: "checkbox", name: "line", value: fault.line }), t("confirm-row")));
   const shown = faults.slice(0, MOST_FAULTS);
   const onsubmit = attempt(outcome, () => {
     const ticked = new FormData(form).getAll("line").map(Number);
@@ -129,7 +145,7 @@ function faultList(faults, round, outcome) {
   const form = h(
     "form.stack",
     { onsubmit },
-    table(["line#", "fault"], shown.map(row)),
+    table(FAULT_COLUMNS, shown.map(row)),
     faults.length > MOST_FAULTS && h("p.soft", {}, t("more-faults")),
     shown.some(({ code }) => HELD_BACK.includes(code)) && h("button", {}, t("confirm-rows")),
   );

@@ -6,7 +6,8 @@ import { note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
 import { heirFields } from "./closings.js";
 import { detailFields, detailList } from "./details.js";
-import { attempt, card, listed, nameOf, person, stage, table } from "./parts.js";
+import { eraseCard } from "./erasure.js";
+import { attempt, card, listed, nameOf, person, personLink, stage, table } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{programme: ?string, id: string, cents: number, time: number, state: string}} Grant */
@@ -17,9 +18,6 @@ import { attempt, card, listed, nameOf, person, stage, table } from "./parts.js"
 const STAGES = { collected: "final", forwarded: "final", "given-back": "final", uncollected: "provisional", sent: "sending" };
 /** @type {Record<string, string>} */
 const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before", overpaid: "left-out-overpaid" };
-
-/** @param {string} address */
-const accountLink = (address) => h("a", { href: `#/household/${address}` }, person(address));
 
 /**
  * @param {string[]} parts
@@ -32,21 +30,25 @@ export function household([address = ""], watch) {
     const report = /** @type {?Report} */ (await listed(path));
     if (!report) return;
     // A decision to pay covers this twin, so it must be on the page.
-    const twin = report.household?.status === "ok" ? null : report.household?.twin;
+    const twin = report.household?.status === "ok" || report.household?.erased ? null : report.household?.twin;
     const twinReport = twin ? /** @type {?Report} */ (await listed(`households/${twin}`)) : null;
     if (twin && !twinReport) return;
     const beside = twinReport?.household && h("div.stack.twin", {}, note("care", "warning", t(`doubt-${report.household?.doubt}`)), detailList(twinReport.household));
     /** @param {boolean} pay */
     const decide = (pay) => h("button.small", { "data-twin": report.household?.twin, onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay, twin: report.household?.twin ?? "", status: report.household?.status } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
-    const status = report.household?.status;
-    show(who, summary(address, report), beside, status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
+    const [status, isErased] = [report.household?.status, Boolean(report.household?.erased)];
+    show(who, summary(address, report), beside, status && status !== "replaced" && !isErased && h("div.row.choices", {}, decide(status !== "ok")));
     show(paid, grantList(report));
-    if (!editing.firstChild) show(editing, editForm(path, report.household, draw));
+    if (isErased) show(editing, note("plain", "no", t("problem-erased")));
+    else if (!editing.firstChild) show(editing, editForm(path, report.household, draw));
+    erasing.hidden = !report.household || (isErased && !erasing.querySelector("progress, .note.good"));
   };
+  const erasing = h("div", { hidden: true }, eraseCard(address, draw));
   watch(draw);
   return [
     h("div.pair", {}, card("who", t("household"), who, outcome), card("paid", t("household-grants"), paid)),
     h("div.pair", {}, card("edit", t("edit-title"), editing), card("stop", t("stop-title"), stopForm(address))),
+    erasing,
   ];
 }
 
@@ -57,11 +59,11 @@ export function household([address = ""], watch) {
 function summary(address, { household, account, balance, heir, replaces }) {
   return [
     household ? detailList(household) : [person(address), note("care", "unknown", t("not-in-register"))],
-    household?.shared_account ? h("div.row", {}, t("shares-account"), accountLink(household.shared_account)) : h("p.code.soft", {}, address),
+    household?.shared_account ? h("div.row", {}, t("shares-account"), personLink(household.shared_account)) : h("p.code.soft", {}, address),
     household && household.status !== "ok" && note("care", "warning", t(`status-${household.status}`)),
     account === "open" ? h("p", {}, t("account-balance", { amount: money(balance) })) : note("care", "warning", t(`account-${account}`)),
-    heir && h("div.row", {}, t("column-heir"), accountLink(heir)),
-    replaces.map((old) => h("div.row", {}, t("replaces"), accountLink(old))),
+    heir && h("div.row", {}, t("column-heir"), personLink(heir)),
+    replaces.map((old) => h("div.row", {}, t("replaces"), personLink(old))),
   ];
 }
 

@@ -6,6 +6,7 @@ import { note } from "../common/icons.js";
 import { count, t, when } from "../common/text.js";
 import { close } from "./closings.js";
 import { detailList, householdLink } from "./details.js";
+import { erasuresCard } from "./erasure.js";
 import { attempt, card, explain, field, listed, table, tile } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
@@ -36,6 +37,7 @@ export function households(_parts, watch) {
     card("register", t("register"), tally),
     h("div.pair", {}, card("search", t("find-title"), field(t("find"), search, t("find-means")), found), importCard(draw)),
     card("doubts", t("doubtful"), h("p.soft", {}, t("doubtful-means")), decided, doubts),
+    erasuresCard(watch),
   ];
 }
 

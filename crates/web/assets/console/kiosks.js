@@ -1,15 +1,18 @@
-// The agency's kiosks: certifying, naming and stopping them.
+// The agency's kiosks: how each is, and certifying, naming and stopping them.
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, day, t, when } from "../common/text.js";
+import { ago, count, day, t, when } from "../common/text.js";
 import { close } from "./closings.js";
-import { attempt, card, field, person, stage, state, table } from "./parts.js";
+import { attempt, card, field, person, stage, state, table, tile } from "./parts.js";
 import { codeField, codeToGive } from "./swap.js";
 
 /** @typedef {{address: string, name: string, quota: ?number, ends: ?number, last_list: ?number, households: number, certificate: ?string}} Kiosk */
-/** @typedef {{kiosk: Kiosk, enrolled: number, account: string}} Listed */
+/** @typedef {{time: number, in_touch: boolean, version: string, backlog: number, free_bytes: ?number, unfetched: number}} Contact */
+/** @typedef {{kiosk: Kiosk, enrolled: number, account: string, contact: ?Contact}} Listed */
+
+const LOW_DISK_BYTES = 2e9;
 
 /**
  * @param {string[]} _parts
@@ -17,14 +20,51 @@ import { codeField, codeToGive } from "./swap.js";
  */
 export function kiosks(_parts, watch) {
   const [list, outcome, answer] = [h("div.stack"), h("div.stack", { role: "status" }), h("div.stack", { role: "status" })];
+  const health = h("div.stack");
   watch(async () => {
-    const rows = (await call("kiosks")).map((/** @type {Listed} */ listed) => row(listed, outcome));
+    const all = /** @type {Listed[]} */ (await call("kiosks"));
+    const rows = all.map((listed) => row(listed, outcome));
     show(list, rows.length ? table(["kiosk", "status", "enrolled#", "records#", "last-list", "actions"], rows) : h("p.soft", {}, t("no-kiosks")));
+    show(health, healthList(all.filter(({ account }) => account !== "closed")));
+  });
+  const fetching = h("div.stack", { role: "status" });
+  const onclick = attempt(fetching, async () => {
+    await call("enrolments/fetch", { method: "POST" });
+    return state.node.halt === "no-uplink" ? note("care", "alone", t("health-no-uplink")) : note("plain", "sending", t("lists-fetching"));
   });
   return [
+    card("health", t("health-title"), health, h("p.soft", {}, t("health-means")), h("button", { onclick }, t("lists-fetch")), fetching),
     card("kiosks", t("tab-kiosks"), list, h("p.soft", {}, t("kiosks-mean")), outcome),
     h("div.pair", {}, card("certify", t("certify-title"), certifyForm(answer)), answer),
   ];
+}
+
+/** @param {Kiosk} kiosk */
+const title = ({ name, address }) => [h("b", {}, h("bdi", {}, name)), person(address, false)];
+
+/** @param {?Contact} contact */
+const isLowOnDisk = (contact) => (contact?.free_bytes ?? Infinity) < LOW_DISK_BYTES;
+
+/**
+ * Those that need attention come first, and each group is in the order of its names.
+ * @param {Listed[]} open
+ */
+function healthList(open) {
+  const [silent, inTouch] = [open.filter(({ contact }) => !contact?.in_touch), open.filter(({ contact }) => contact?.in_touch)];
+  const [low, well] = [inTouch.filter(({ contact }) => isLowOnDisk(contact)), inTouch.filter(({ contact }) => !isLowOnDisk(contact))];
+  return open.length > 0 && [
+    state.node.halt === "no-uplink" && note("care", "alone", t("health-no-uplink")),
+    h("div.tiles", {}, tile("settled", "health-in-touch", count(inTouch.length)), tile("faults", "health-silent", count(silent.length))),
+    table(["kiosk", "contact", "backlog#", "version", "free-disk#", "unfetched#"], [...silent, ...low, ...well].map(healthRow)),
+  ];
+}
+
+/** @param {Listed} listed */
+function healthRow({ kiosk, contact }) {
+  if (!contact) return [title(kiosk), stage("sending", t("kiosk-unknown")), "–", "–", "–", "–"];
+  const heard = contact.in_touch ? stage("final", t("health-in-touch")) : [stage("rejected", ago(contact.time)), h("div.soft", {}, when(contact.time))];
+  const disk = contact.free_bytes === null ? "–" : t("gigabytes", { count: count(Math.floor(contact.free_bytes / 1e8) / 10) });
+  return [title(kiosk), heard, count(contact.backlog), h("bdi", {}, contact.version), isLowOnDisk(contact) ? stage("rejected", disk) : disk, count(contact.unfetched)];
 }
 
 /**
@@ -41,7 +81,7 @@ function row(listed, outcome) {
   /** @type {(label: string, work: () => Promise<unknown>) => Element} */
   const action = (label, work) => h("button.small", { onclick: attempt(outcome, work) }, t(label));
   return [
-    [h("b", {}, h("bdi", {}, kiosk.name)), person(kiosk.address)],
+    title(kiosk),
     condition(listed),
     kiosk.quota ? `${count(enrolled)} / ${count(kiosk.quota)}` : "–",
     count(kiosk.households),

@@ -17,6 +17,7 @@ import { grants } from "./grants.js";
 import { household } from "./household.js";
 import { households } from "./households.js";
 import { kiosks } from "./kiosks.js";
+import { forgetNames } from "./names.js";
 import { notice } from "./notice.js";
 import { overruleOffer } from "./overrule.js";
 import { overview } from "./overview.js";
@@ -47,6 +48,7 @@ function open() {
     languageButtons(),
   );
   leaving.abort();
+  forgetNames();
   [watchers, leaving] = [[], new AbortController()];
   state.left = leaving.signal;
   main.replaceChildren(h("div.screen", {}, (isSignedOut() ? signIn : SCREENS[name])(parts, (draw) => watchers.push(draw))));

@@ -3,7 +3,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { money, t } from "../common/text.js";
-import { attempt, card, listed, person, table } from "./parts.js";
+import { attempt, card, listed, personLink, table } from "./parts.js";
 
 /** @typedef {{send: string, payee: string, cents: number, arrived: boolean}} EarlierGrant */
 
@@ -28,7 +28,7 @@ export function overpayments(watch) {
       return h("button.small", { onclick }, t(label));
     };
     const choices = h("div.row", {}, choice("ask_back", "overpayment-ask-back"), choice("settled", "overpayment-settled"));
-    return [person(payee), money(cents), t(arrived ? "missing-has-arrived" : "missing-still"), choices];
+    return [personLink(payee), money(cents), t(arrived ? "missing-has-arrived" : "missing-still"), choices];
   };
   watch(async () => draw(/** @type {?{grants: EarlierGrant[]}} */ (await listed("overpayments"))));
   return place;

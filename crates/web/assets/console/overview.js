@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
-import { attempt, card, finality, issuedAsOf, person, save, state, table } from "./parts.js";
+import { attempt, card, finality, issuedAsOf, person, personLink, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
 import { undecidedNotice } from "./write-off.js";
 import { waitingPayersCard } from "./waiting-payers.js";
@@ -74,7 +74,7 @@ function spendList({ count: all, lost, repaid, spends }, first) {
 
 function forfeitList({ count: all, forfeits }) {
   if (!all) return h("p.soft", {}, t("no-forfeits"));
-  const row = (forfeit) => [person(forfeit.payer), person(forfeit.payee), money(forfeit.cents), h("b", {}, money(forfeit.payable))];
+  const row = (forfeit) => [personLink(forfeit.payer), personLink(forfeit.payee), money(forfeit.cents), h("b", {}, money(forfeit.payable))];
   return [table(["forfeit-payer", "forfeit-payee", "forfeited#", "payable#"], forfeits.map(row)), h("p.soft", {}, t("forfeits-means", { all: count(all) }))];
 }
 

@@ -4,6 +4,7 @@ import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
 import { explain as explainOnPhone, money, t } from "../common/text.js";
+import { nameTag } from "./names.js";
 
 /**
  * `node` is the last answer of `/v1/console`, and `session` of `/v1/session`. `left` is aborted when the screen changes.
@@ -17,10 +18,22 @@ export const finality = (thing) => stage(thing.final ? "final" : "provisional");
 
 export const card = (name, title, ...children) => h(`section.card.stack.${name}`, {}, h("h2", {}, title), children);
 
-export function person(address) {
-  const isAgency = address === state.node.agency;
-  const picture = isAgency ? h("span.face.agency", {}, icon("agency")) : face(address);
-  return h("span.row.person", { title: address }, picture, h("bdi", {}, isAgency ? t("agency") : shorten(address)));
+/**
+ * An account's picture and short code. On the agency's console it has the account's name too, unless that stands beside it.
+ * @param {string} address
+ */
+export function person(address, isNamed = state.node.role === "agency") {
+  if (address === state.node.agency) return h("span.row.person", { title: address }, h("span.face.agency", {}, icon("agency")), h("bdi", {}, t("agency")));
+  return h("span.row.person", { title: address }, face(address), isNamed ? nameTag(address) : h("bdi", {}, shorten(address)));
+}
+
+/**
+ * The same, which on the agency's console leads to the account's page.
+ * @param {string} address
+ */
+export function personLink(address) {
+  const hasPage = state.node.role === "agency" && address !== state.node.agency;
+  return hasPage ? h("a", { href: `#/household/${address}` }, person(address)) : person(address);
 }
 
 /** `columns` are the names of texts. One that ends in `#` holds figures. */
@@ -56,7 +69,7 @@ export function failure(error) {
   if (error.code === "proposed") return note("care", "wait", explain(error));
   const why = note("bad", "warning", explain(error));
   const stall = error.code === "no-bank" && error.message.match(/kes1\w+/)?.[0];
-  return stall ? h("div.stack", {}, why, h("a", { href: `#/household/${stall}` }, person(stall))) : why;
+  return stall ? h("div.stack", {}, why, personLink(stall)) : why;
 }
 
 /** A handler that does `work` once at a time, and shows in `outcome` what it returns, or why it failed. */

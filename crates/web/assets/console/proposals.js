@@ -7,14 +7,16 @@ import { count, day, money, t, when } from "../common/text.js";
 import { payeeTable } from "./cash.js";
 import { heldTable, planSummary } from "./compensation.js";
 import { contestSummary } from "./contests.js";
-import { follow, summary as fileSummary } from "./grants.js";
+import { erasedNotes } from "./erasure.js";
+import { follow, leftOutList, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
 import { mintedNote, offerAnyway } from "./mint.js";
-import { attempt, card, save, state } from "./parts.js";
+import { forgetNames } from "./names.js";
+import { attempt, card, personLink, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
-const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "notice", "books"];
+const NAMED = ["erasures", "mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "notice", "books"];
 const AMOUNTS = ["amount", "first_limit", "cents", "budget"];
 
 /** @param {string} target */
@@ -29,7 +31,7 @@ export function callName(line) {
   const subject = subjectOf(target);
   if (method === "GET") return t("call-export");
   if (subject === "periods") return t(method === "POST" ? "period-export" : "period-delete");
-  if (/\/(file|paid|decision)$/.test(target)) return t(`call-${target.split("/").at(-1)}`);
+  if (/\/(file|paid|decision|fetch)$/.test(target)) return t(`call-${target.split("/").at(-1)}`);
   return NAMED.includes(subject) ? t(`call-${subject}`) : line;
 }
 
@@ -63,6 +65,12 @@ function section(proposal, outcome) {
       return progress;
     }
     if (subject === "mints") return approveMint(proposal, () => call(path, options), outcome);
+    if (subject === "erasures") {
+      show(outcome, h("progress"));
+      const progress = await (await request(path, options)).json();
+      forgetNames();
+      return erasedNotes(progress);
+    }
     const answer = await call(path, options);
     if (subject === "recalls") return note("good", "yes", t("recalled", { count: count(answer.accounts.length), amount: money(answer.cents) }));
     if (subject === "contests") return contestSummary(answer);
@@ -80,7 +88,7 @@ function section(proposal, outcome) {
     Object.assign(options.headers, { "Kestrel-Shown": plan.shown });
     if (plan.stalls) return [payeeTable(plan.stalls), approveButton];
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
-    return [h("b", {}, sums), plan.due ? fileSummary(plan) : planSummary(plan), approveButton];
+    return [h("b", {}, sums), plan.due ? [fileSummary(plan), leftOutList(plan.faults)] : planSummary(plan), approveButton];
   }));
   const fileButton = subject === "grants" && h("button", { onclick: attempt(outcome, () => save(`proposal-${id}.csv`, `proposals/${id}`, {}, outcome)) }, t("proposal-file"));
   const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));
@@ -171,5 +179,5 @@ function factValue(key, value) {
   if (value === true || value === "true") return t("yes");
   if (value === state.node.agency) return t("agency");
   const text = typeof value === "string" ? value : JSON.stringify(value);
-  return /^kes1\w+$/.test(text) ? h("a.code", { href: `#/household/${text}` }, text) : h("bdi", {}, text);
+  return /^kes1\w+$/.test(text) ? [personLink(text), h("div.code.soft", {}, text)] : h("bdi", {}, text);
 }

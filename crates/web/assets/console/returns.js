@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { attempt, card, field, listed, person, table } from "./parts.js";
+import { attempt, card, field, listed, personLink, table } from "./parts.js";
 
 /** @typedef {{account: string, taken: number, spent: number, returned: number, balance: number}} Recalled */
 
@@ -18,7 +18,7 @@ export function returnsCard(watch) {
   const row = (recalled) => {
     const { account, taken, spent, returned, balance } = recalled;
     const button = balance > 0 && h("button.small", { onclick: () => show(asking, returnForm(recalled)) }, t("give-back", { amount: money(balance) }));
-    return [h("a", { href: `#/household/${account}` }, person(account)), money(taken), money(spent), money(returned), button];
+    return [personLink(account), money(taken), money(spent), money(returned), button];
   };
   watch(async () => {
     const answer = /** @type {?{accounts: Recalled[]}} */ (await listed("returns"));
@@ -39,5 +39,5 @@ function returnForm({ account, balance }) {
     const { saved } = await call("returns", { body: { account, heir: heir.value.trim(), cents: balance } });
     return saved ? note("good", "yes", t("given-back")) : note("care", "warning", t("compensation-unsaved"));
   });
-  return h("form.stack", { onsubmit }, person(account), field(t("return-heir"), heir, t("return-heir-means")), h("button.main", {}, t("give-back", { amount: money(balance) })), outcome);
+  return h("form.stack", { onsubmit }, personLink(account), field(t("return-heir"), heir, t("return-heir-means")), h("button.main", {}, t("give-back", { amount: money(balance) })), outcome);
 }

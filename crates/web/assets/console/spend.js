@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
-import { card, finality, person, stage, table } from "./parts.js";
+import { card, finality, personLink, stage, table } from "./parts.js";
 
 // The picture stays small enough to take in. The table below it names the losers that it leaves out.
 const DEEPEST = 3;
@@ -43,11 +43,11 @@ function picture({ spend, branches: [winner], flows }) {
   return h("div.tree", {}, holder(spend.account, "cheat", t("signed-twice")), h("ul", {}, kept, onward(null, 0)));
 }
 
-const holder = (address, kind, caption) => h(`div.holder.${kind}`, {}, person(address), h("b", {}, caption));
+const holder = (address, kind, caption) => h(`div.holder.${kind}`, {}, personLink(address), h("b", {}, caption));
 
 function losses({ spend, flows }) {
   if (!flows.length) return note("good", "yes", t("nobody-lost"));
-  const row = (flow) => [person(flow.to), h("span.code.soft", {}, flow.id), finality(flow), money(flow.cents), money(flow.recovered), money(flow.repaid), h("b", {}, money(flow.owed))];
+  const row = (flow) => [personLink(flow.to), h("span.code.soft", {}, flow.id), finality(flow), money(flow.cents), money(flow.recovered), money(flow.repaid), h("b", {}, money(flow.owed))];
   return [
     table(["account", "payment", "verdict", "taken#", "recovered#", "repaid#", "owed#"], flows.map(row)),
     h("p", {}, t("losses-total", { lost: money(spend.lost), repaid: money(spend.repaid) })),
@@ -62,7 +62,7 @@ function proof({ spend, key, registrar, branches }) {
       "div.branch.stack",
       {},
       h("div.row", {}, it.verdict === "lost" ? stage("rejected", t("branch-lost")) : h("span.stage.final", {}, icon(it.verdict === "waiting" ? "wait" : "yes"), t(it.verdict === "waiting" ? "branch-waiting" : "branch-won")), h("span.grow"), it.time !== null && h("span.soft", {}, when(it.time))),
-      it.to ? h("div.row", {}, h("b", {}, t("pays", { amount: money(it.cents) })), person(it.to)) : h("b", {}, t("pays-nobody")),
+      it.to ? h("div.row", {}, h("b", {}, t("pays", { amount: money(it.cents) })), personLink(it.to)) : h("b", {}, t("pays-nobody")),
       h("dl", {}, fact("block", it.id), it.signed !== it.id && fact("signed", it.signed), it.signature && fact(it.proof, it.signature)),
       !it.signature && h("p.soft", {}, t(it.proof ? "proof-checkpoint" : "proof-far")),
     );

@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, t } from "../common/text.js";
-import { card, person, table } from "./parts.js";
+import { card, personLink, table } from "./parts.js";
 
 /** @typedef {{ address: string, standing: string }} Standing */
 
@@ -23,7 +23,7 @@ export function standingsCard(watch) {
  * @returns {HTMLElement[]}
  */
 function flaggedAccounts({ flagged, cleared, accounts }) {
-  const rows = accounts.map(({ address, standing }) => [person(address), h("span.code.soft", {}, address), t(`standing-${standing}`)]);
+  const rows = accounts.map(({ address, standing }) => [personLink(address), h("span.code.soft", {}, address), t(`standing-${standing}`)]);
   return [
     flagged ? table(["account", "address", "standing"], rows) : note("good", "yes", t("no-flagged-accounts")),
     h("p.soft", {}, t("standings-mean", { flagged: count(flagged), cleared: count(cleared) })),

@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t, toCents } from "../common/text.js";
-import { attempt, card, person, table } from "./parts.js";
+import { attempt, card, personLink, table } from "./parts.js";
 
 /** @typedef {{send: string, payee: string, lost: number, written_off: number, undecided: boolean, granted_since: number}} Loss */
 
@@ -33,7 +33,7 @@ export function writeOff() {
       draw(await call("write-off", { body: { still_owed: typed.map(([send, text]) => `${send}=${toCents(text) || 0}`) } }));
       return note("good", "yes", t("reinstated"));
     });
-    const rows = answer.losses.map((loss, index) => [person(loss.send.split(".")[0]), person(loss.payee), money(loss.lost), ...unrepaid(loss), money(loss.granted_since), inputs[index]]);
+    const rows = answer.losses.map((loss, index) => [personLink(loss.send.split(".")[0]), personLink(loss.payee), money(loss.lost), ...unrepaid(loss), money(loss.granted_since), inputs[index]]);
     const onclick = attempt(outcome, async () => {
       // A typed amount would be taken for made good.
       if (inputs.some((input) => input.value.trim())) return note("care", "warning", t("decide-typed-first"));

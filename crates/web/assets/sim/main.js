@@ -24,7 +24,8 @@ const actions = {
   switchLinks: (links, cut) => act("links", "PUT", { links, cut }),
   switchPace: (slow) => act("pace", "PUT", { slow }),
   switchNode: (node, running) => act(`nodes/${node}`, "PUT", { running }),
-  stage: () => act("double-spend", "POST"),
+  // The second click of a double click would be refused, since the first is under way.
+  stage: (event) => event.detail < 2 && act("double-spend", "POST"),
   choose(node) {
     chosen = node;
     draw();

@@ -13,7 +13,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::TryStreamExt;
-use kestrel_agency::books::Imported;
+use kestrel_agency::books::{Books, Imported};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use kestrel_phone::atomic_file;
@@ -84,6 +84,8 @@ pub(super) struct BoatNews {
     has_list: bool,
     /// On the agency's node, what that list has added to the register.
     households: Option<Imported>,
+    /// On a kiosk, how many of its records the agency has had erased.
+    erased: usize,
 }
 
 impl Boat {
@@ -154,7 +156,8 @@ pub(super) async fn status(State(console): State<Arc<Console>>) -> Result<Json<B
 
 /// Write a boat file
 ///
-/// It has all that is not settled here, all that its readers lacked when they wrote their last files, and a kiosk's list of households.
+/// It has all that is not settled here, all that its readers lacked when they wrote their last files, and a kiosk's list of households
+/// or the agency's erasures.
 #[utoipa::path(post, path = "/v1/boat/write", operation_id = "write_boat_file", responses(
     (status = 200, description = "For `POST /v1/boat/read` on another node", body = Vec<u8>, content_type = "application/octet-stream"),
     (status = 403, description = "This is the ledger"),
@@ -171,6 +174,12 @@ pub(super) async fn write(
     if console.role == Role::Registrar {
         let kiosk = console.handle.with(|device| device.identity().clone()).await?;
         list = Some(console.office.books(move |books, office| books.kiosk_list(&office.network, &kiosk, now())).await?);
+    } else if console.role == Role::Agency {
+        // Damaged books must not keep payments from a valley. The next file has the order again.
+        let office = console.office.clone();
+        let order =
+            move || office.if_readable(|books| books.erasure_order(&office.network, &office.identity.key, None));
+        list = aside(order).await?.flatten();
     }
     let written = aside(move || {
         console.boat.alone(|progress| {
@@ -228,12 +237,21 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         })
     });
     let (writer, boat::Summary { blocks, checkpoints, has_more, households: list }) = read.await??;
-    let has_list = list.is_some() && writer != own;
-    let households = match list {
-        Some(list) if console.role == Role::Agency => Some(households::import(State(console), list.into()).await?.0),
-        _ => None,
-    };
-    Ok(Json(BoatNews { writer: writer.to_string(), blocks, checkpoints, has_more, has_list, households }))
+    let (mut has_list, mut households, mut erased) = (false, None, 0);
+    match list {
+        Some(order) if Books::is_erasure_order(&order) && console.role == Role::Registrar => {
+            let obeyed = aside(move || console.office.obey_erasure_order(&order));
+            erased = obeyed.await?.map_err(super::books::problem)?;
+        }
+        Some(list) if !Books::is_erasure_order(&list) => {
+            has_list = writer != own;
+            if console.role == Role::Agency {
+                households = Some(households::import(State(console), list.into()).await?.0);
+            }
+        }
+        _ => {}
+    }
+    Ok(Json(BoatNews { writer: writer.to_string(), blocks, checkpoints, has_more, has_list, households, erased }))
 }
 
 fn problem(failure: impl Into<Failure>) -> Problem {

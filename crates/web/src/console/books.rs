@@ -28,7 +28,7 @@ const PART: u64 = 1 << 20;
 pub(super) struct Office {
     pub network: Network,
     pub identity: Identity,
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// Every job reads this, and a restore writes it.
     in_use: RwLock<()>,
 }
@@ -48,18 +48,17 @@ impl Office {
         job: impl FnOnce(&mut Books, &Self) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Problem> {
         let office = self.clone();
-        let done = aside(move || {
-            let _in_use = office.in_use.read().unwrap_or_else(PoisonError::into_inner);
-            job(&mut Books::open(&office.folder.join(books::FILE))?, &office)
-        });
-        done.await?.map_err(problem)
+        aside(move || office.blocking_books(|books| job(books, &office))).await?.map_err(problem)
+    }
+
+    pub fn blocking_books<T>(&self, job: impl FnOnce(&mut Books) -> Result<T, Error>) -> Result<T, Error> {
+        let _in_use = self.in_use.read().unwrap_or_else(PoisonError::into_inner);
+        job(&mut Books::open(&self.folder.join(books::FILE))?.with_key(&self.identity.key))
     }
 
     /// It blocks, and creates no books.
     pub fn if_readable<T>(&self, read: impl FnOnce(&Books) -> Result<T, Error>) -> Option<T> {
-        let (path, _in_use) =
-            (self.folder.join(books::FILE), self.in_use.read().unwrap_or_else(PoisonError::into_inner));
-        if path.exists() { Books::open(&path).and_then(|books| read(&books)).ok() } else { None }
+        if self.folder.join(books::FILE).exists() { self.blocking_books(|books| read(books)).ok() } else { None }
     }
 
     /// Whether some part of the books cannot be read, and not for a passing reason.
@@ -195,6 +194,7 @@ pub(super) async fn restore(
     *closings = None;
     restored.await?.map_err(problem)?;
     drop(closings);
+    console.office.wipe().await;
     console.share_changed_register().await;
     settings(State(console)).await
 }

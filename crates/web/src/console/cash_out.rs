@@ -452,6 +452,20 @@ impl Console {
         Ok(files)
     }
 
+    /// The accounts that have handed in money which is in no batch yet, and the tags of the batches that the bank has yet to pay.
+    pub(super) async fn cash_due(&self) -> Result<(BTreeSet<Address>, BTreeSet<u32>), Problem> {
+        let owed = self.owed_now().await?.redemptions.iter().map(|redemption| redemption.send.account).collect();
+        let paid = self.office.books(|books, _| books.paid_batches()).await?;
+        let unpaid = self.with_cash(move |_, book| {
+            book.batches()
+                .iter()
+                .filter(|batch| !paid.contains_key(&(batch.number, batch.tag)))
+                .map(|batch| batch.tag)
+                .collect()
+        });
+        Ok((owed, unpaid.await?))
+    }
+
     /// What a person is shown, or decides on, must not come from an old disk.
     async fn owed_now(&self) -> Result<Owed, Problem> {
         self.require_agency()?;

@@ -51,6 +51,8 @@ pub(super) struct Enrolments {
     allowance: Option<Allowance>,
     /// `kestrel-key:...` of this node, to show the agency for a renewal.
     key: String,
+    /// Whether the agency has closed this kiosk, whatever its certificate says.
+    closed: bool,
 }
 
 /// Enrol a phone's key
@@ -106,7 +108,9 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Enr
     let key = EnrolmentText::Key(console.office.identity.key.public()).to_string();
     let vouched = Vouched::beside(console.key_file.as_deref());
     let vouched = super::aside(move || vouched.read()).await?;
-    Ok(Json(Enrolments { desk, allowance: console.handle.with(move |device| allowance(device, &vouched)).await?, key }))
+    let terms = console.handle.with(move |device| (allowance(device, &vouched), device.is_owner_closed()));
+    let (allowance, closed) = terms.await?;
+    Ok(Json(Enrolments { desk, allowance, key, closed }))
 }
 
 /// This kiosk's list of households, which only the agency can read

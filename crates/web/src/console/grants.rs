@@ -1,6 +1,6 @@
 //! Paying a file of grants. Each call takes the whole file, so any of them can be made again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,6 +62,8 @@ pub(super) struct DryRun {
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,
+    /// The rows that would be paid now, and that `confirm` names.
+    confirmed: Vec<ConfirmedRow>,
     /// What looks like a mistake. The rows of `large` and `repeat` are held back too, and the others would be paid.
     warnings: Vec<Oddity>,
     /// How many of the grants that are due would go to accounts that the register lacks, if it has any.
@@ -111,8 +113,17 @@ struct Total {
 }
 
 #[derive(Serialize, ToSchema)]
+struct ConfirmedRow {
+    line: u64,
+    address: String,
+    cents: u64,
+}
+
+#[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
+    /// Its payee, if the row could be read. It is not repeated in `also`.
+    address: Option<String>,
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `closed-to-agency`, `closing-waits`,
     /// `closing-lapsed`, `reported-lost`, `paid-by-kiosk`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
@@ -168,7 +179,7 @@ pub(super) async fn check(
     let spread =
         |last: usize| Spread { smallest: due[0].cents(), median: due[last / 2].cents(), largest: due[last].cents() };
     let payees = Vec::from_iter(plan.due.iter().map(|due| due.order.to));
-    let shown = plan.digest();
+    let (shown, confirmed, faults) = (plan.digest(), ConfirmedRow::all(&plan), BadRow::all(&plan));
     Ok((
         [(shown::HEADER, shown.clone())],
         Json(DryRun {
@@ -177,7 +188,8 @@ pub(super) async fn check(
             due: total(due.iter().copied()),
             paid: total(plan.paid.into_iter()),
             reserve: console.reserve().await?,
-            faults: plan.faults.into_iter().map(BadRow::of).collect(),
+            faults,
+            confirmed,
             warnings: plan.warnings.iter().map(Oddity::of).collect(),
             new_programme: plan.is_new_programme,
             columns: plan.layout.map(Columns::of),
@@ -347,11 +359,30 @@ impl Run {
     }
 }
 
+impl ConfirmedRow {
+    fn all(plan: &Plan) -> Vec<Self> {
+        let mut rows = Vec::new();
+        for (&line, due) in plan.due_lines.iter().zip(&plan.due) {
+            if plan.round.as_ref().is_some_and(|round| round.confirmed.contains(line)) {
+                rows.push(Self { line, address: due.order.to.to_string(), cents: due.order.amount.cents() });
+            }
+        }
+        rows.sort_by_key(|row| row.line);
+        rows
+    }
+}
+
 impl BadRow {
-    fn of((line, faults): (u64, Vec<Fault>)) -> Self {
+    fn all(plan: &Plan) -> Vec<Self> {
+        let left_out = plan.rows.iter().filter(|row| row.fault.is_some());
+        let payees = BTreeMap::from_iter(left_out.filter_map(|row| Some((row.line, row.grant?.0))));
+        plan.faults.iter().map(|(line, faults)| Self::of(*line, payees.get(line), faults)).collect()
+    }
+
+    fn of(line: u64, payee: Option<&Address>, faults: &[Fault]) -> Self {
         let detail = Vec::from_iter(faults.iter().map(Fault::to_string)).join(". It is also ");
         let also = faults[1..].iter().map(|fault| Self::with_one(line, *fault)).collect();
-        Self { detail, also, ..Self::with_one(line, faults[0]) }
+        Self { address: payee.map(Address::to_string), detail, also, ..Self::with_one(line, faults[0]) }
     }
 
     fn with_one(line: u64, fault: Fault) -> Self {
@@ -362,7 +393,7 @@ impl BadRow {
             }
             _ => (None, None),
         };
-        Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }
+        Self { line, address: None, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }
     }
 }
 

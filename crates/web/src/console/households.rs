@@ -132,15 +132,13 @@ pub(super) async fn list(
     ),
 )]
 pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> Result<Json<Imported>, Problem> {
-    console.record_closings().await?;
+    console.require_agency()?;
     let list =
         console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
-    let kiosk = list.kiosk;
-    let is_closed =
-        console.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
-    let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
+    let is_doubted = console.is_list_doubted(&list).await?;
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
     console.share_changed_register().await;
+    console.office.wipe().await;
     Ok(Json(imported))
 }
 
@@ -301,6 +299,15 @@ impl Console {
         self.handle.with(|device| super::has_guarded_checkpoint(device)).await?
     }
 
+    /// Whether a thief may have the key of a list's kiosk. It also brings the register up to date for reading that list.
+    pub(super) async fn is_list_doubted(&self, list: &KioskList) -> Result<bool, Problem> {
+        self.record_closings().await?;
+        let kiosk = list.kiosk;
+        let is_closed =
+            self.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
+        Ok(is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now()))
+    }
+
     async fn require_current_register(&self) -> Result<(), Problem> {
         self.require_agency_with_closings().await?;
         self.record_closings().await
@@ -358,6 +365,7 @@ impl Console {
     /// undoes nothing that a kiosk or another correction says.
     pub(super) async fn changes_only(&self, address: Address, body: &[u8]) -> Result<String, Problem> {
         let correction: Correction = serde_json::from_slice(body).map_err(|error| super::refuse(error, "bad-json"))?;
+        self.office.books(move |books, _| books.refuse_if_erased(&address.to_string())).await?;
         let mut fields = serde_json::json!(correction);
         let household = self.checked_households([address].into()).await?.remove(&address);
         let present = serde_json::json!(household.map(|household| household.details).unwrap_or_default());

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::enrol::parse_key;
+use super::kiosk_watch::Contact;
 use super::{Console, refuse};
 
 #[derive(Serialize, ToSchema)]
@@ -22,6 +23,8 @@ pub(super) struct ListedKiosk {
     enrolled: u32,
     /// `open`, `closed`, or `unknown` if it has not reached the ledger yet.
     account: &'static str,
+    /// Its last answer by the uplink, if it has ever given one.
+    contact: Option<Contact>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -48,7 +51,9 @@ pub(super) struct KioskName {
     name: String,
 }
 
-/// The kiosks
+/// The kiosks, and how each is
+///
+/// They are those that the books have, and then those that have only enrolled somebody.
 #[utoipa::path(get, path = "/v1/kiosks", operation_id = "kiosks", responses(
     (status = 200, description = "By name", body = Vec<ListedKiosk>),
     (status = 403, description = "This is not the agency's node"),
@@ -56,9 +61,15 @@ pub(super) struct KioskName {
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec<ListedKiosk>>, Problem> {
     console.require_agency_with_closings().await?;
-    let (kiosks, agency) = (console.office.books(|books, _| books.kiosks()).await?, console.agency);
+    let (mut kiosks, agency) = (console.office.books(|books, _| books.kiosks()).await?, console.agency);
+    let mut contacts = console.kiosk_watch.contacts();
     let listed = console.handle.with(move |device| {
         let lattice = device.lattice();
+        for address in lattice.registrars().map(|registrar| registrar.to_string()) {
+            if kiosks.iter().all(|kiosk| kiosk.address != address) {
+                kiosks.push(Kiosk { address, ..Kiosk::default() });
+            }
+        }
         let listed = |kiosk: Kiosk| {
             let address = kiosk.address.parse().ok().filter(|address| *address != agency)?;
             let account = match lattice.enrolled(&address) {
@@ -66,11 +77,26 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec
                 Some(_) => "open",
                 None => "unknown",
             };
-            Some(ListedKiosk { kiosk, enrolled: lattice.anchored_by_registrar(&address), account })
+            let contact = if account == "closed" { None } else { contacts.remove(&kiosk.address) };
+            Some(ListedKiosk { kiosk, enrolled: lattice.anchored_by_registrar(&address), account, contact })
         };
         kiosks.into_iter().filter_map(listed).collect()
     });
     Ok(Json(listed.await?))
+}
+
+/// Ask the kiosks for their lists now
+///
+/// The node does that by itself each minute, from ten minutes after its start. This ends that wait, and does not wait for the lists.
+#[utoipa::path(post, path = "/v1/enrolments/fetch", operation_id = "fetch_lists", responses(
+    (status = 200, description = "The kiosks, before their answers", body = Vec<ListedKiosk>),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node is on an old disk, and has not caught up"),
+))]
+pub(super) async fn fetch_lists(State(console): State<Arc<Console>>) -> Result<Json<Vec<ListedKiosk>>, Problem> {
+    let kiosks = list(State(console.clone())).await?;
+    console.kiosk_watch.fetch_now();
+    Ok(kiosks)
 }
 
 /// Certify a kiosk's key, or renew its certificate
@@ -88,6 +114,11 @@ pub(super) async fn certify(
     let key = parse_key(&new.key)?;
     let terms = KioskTerms::new(new.quota, minute(), new.days);
     let terms = terms.ok_or_else(|| refuse("give a quota of at least 1, and 1 to 36,500 days", "bad-terms"))?;
+    let enrolled = console.handle.with(move |device| device.lattice().enrolled_by(&key.address())).await?;
+    if terms.quota < enrolled {
+        let why = format!("that kiosk has enrolled {enrolled} already, and its quota counts those too");
+        return Err(refuse(why, "quota-below-enrolled").number(enrolled.into()));
+    }
     if console.handle.with(move |device| device.closing(&key.address())).await?.is_some() {
         return Err(refuse("that key has been closed: the kiosk needs a new one", "kiosk-closed"));
     }

@@ -9,6 +9,7 @@ mod contests;
 mod days;
 mod ending;
 mod enrol;
+mod erasures;
 mod exports;
 mod forfeits;
 mod gate;
@@ -16,8 +17,11 @@ mod gateways;
 mod grants;
 mod households;
 mod jobs;
+mod kiosk_answers;
+mod kiosk_watch;
 mod kiosks;
 mod mint;
+mod names;
 mod notice;
 mod overpayments;
 mod periods;
@@ -74,6 +78,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         gateways,
         office: books::Office::new(config),
         key_file: config.key_file.clone(),
+        kiosk_watch: kiosk_watch::KioskWatch::new(config.data.join(kiosk_watch::FILE)),
         boat: boat::Boat::new(&config.data),
         cash: Arc::default(),
         shelf: periods::Shelf::new(&config.data),
@@ -109,6 +114,9 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(kiosks::list, kiosks::certify))
         .routes(routes!(kiosks::name))
         .routes(routes!(kiosks::renew))
+        .routes(routes!(kiosks::fetch_lists))
+        .routes(routes!(names::look_up))
+        .routes(routes!(erasures::progress, erasures::erase))
         .routes(routes!(cash_out::list, cash_out::retire))
         .routes(routes!(cash_out::check))
         .routes(routes!(cash_out::file))
@@ -151,10 +159,17 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(exports::evidence));
     let (console, open) = (Arc::new(console), crate::assets::index("/console", "console"));
     let mut site = Site { calls: calls.with_state(console.clone()), open, gate: None };
+    if matches!(role, Role::Agency | Role::Registrar) {
+        erasures::keep_wiping(&console.office);
+    }
+    if role == Role::Registrar {
+        kiosk_answers::start(&console);
+    }
     if role == Role::Agency {
         treasury::share_books_at_start(console.clone());
         site.gate = Some(Box::new(|calls| {
             jobs::resume(console.clone(), calls.clone());
+            tokio::spawn(kiosk_watch::run(console.clone()));
             calls.route_layer(middleware::from_fn_with_state(console, gate::check))
         }));
     }
@@ -170,6 +185,7 @@ struct Console {
     forged_blocks: u32,
     gateways: gateways::Watch,
     office: Arc<books::Office>,
+    kiosk_watch: kiosk_watch::KioskWatch,
     boat: boat::Boat,
     cash: Arc<cash_out::Cash>,
     shelf: Arc<periods::Shelf>,

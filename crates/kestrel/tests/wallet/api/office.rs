@@ -93,6 +93,13 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.check(api.request("post /v1/books/restore").body(backup), 200);
     assert_eq!(api.get("books", 200)["currency"], "KES");
 
+    api.post("enrolments/fetch", json!({}), 200);
+    let most = Vec::from_iter(std::iter::repeat_n(&stall, 200));
+    assert_eq!(api.post("names", json!({ "addresses": most }), 200)[&stall]["name"], "Badr");
+    api.post("erasures", json!({ "accounts": [stall, address] }), 404);
+    assert_eq!(api.post("erasures", json!({ "accounts": most }), 200)["erased"], 1);
+    assert_eq!(api.get("erasures", 200)["kiosks"][0]["address"], address);
+
     examine_periods(&mut api, &town);
     examine_the_staff(&mut api);
     &api.untried & &kiosk.untried

@@ -500,6 +500,44 @@ renewed = Renewed.
 
 ## Kiosks
 
+## How the kiosks are
+health-title = How the kiosks are
+health-means = Each kiosk says this of itself, by the uplink. Its backlog is the blocks that it holds and that are not final yet. Lists are fetched each minute, from ten minutes after this node’s start.
+health-in-touch = In touch
+health-silent = Silent
+health-no-uplink = This node has no uplink, so it hears no kiosk.
+column-version = Version
+column-free-disk = Free disk
+column-unfetched = Records to fetch
+gigabytes = { $count } GB
+lists-fetch = Fetch their lists now
+lists-fetching = The lists of the kiosks that are in touch are on their way.
+call-fetch = Fetching the kiosks’ lists
+problem-quota-below-enrolled = That kiosk has enrolled { $number } already. Its quota counts those too, so give a higher one.
+warning-confirmed = Rows that a person has ticked, and that are paid even if this pays them twice: { $count }
+needs-currency = First set the currency on the Reports page. The bank’s file names it, and cannot change afterwards.
+copy-of-paid = That batch is paid. Keep the copy for your records, and do not give it to the bank.
+
+## Erasure
+erase-title = Erase its details
+erase-means = This removes the name, the numbers and the place for good, here and at the kiosks, for every phone that the household has had. It keeps its money, and gets no more grants. If it enrols again, you are asked about it.
+erase = Erase for good
+erase-confirm = Erase the details of { $household } for good? No backup brings them back.
+erase-done = The details are erased. Earlier backups still have them, so make a new one and destroy the others.
+erased-household = An erased household
+erasures = Erased accounts: { $count }
+erasures-confirmed = Every kiosk has confirmed that it has erased its records of them.
+erasures-at-kiosks = These kiosks have yet to confirm. They are told by the uplink, or by the next boat file.
+column-unerased = Records to erase
+erasures-unwiped = The data folder still has traces of the details. The node tries again each minute, and needs room for two copies of the books.
+erasures-damaged-copy = { $file } in the data folder is damaged, and may have the details. Delete it if you no longer need it.
+call-erasures = Erasing households’ details
+doubt-erased = It has a number, or the name and place, of a household whose details were erased. If you pay it, it still gets nothing twice from one programme.
+boat-erased = Records of this kiosk’s that the agency has had erased: { $count }
+problem-erased = This household’s details have been erased. To come back, it enrols with a new key.
+problem-shared-key = Two households are registered on that phone, and are erased together. First exclude the second one’s record, and then erase the first.
+problem-cash-due = That account has a cash-out that the bank has not paid yet. Finish that first.
+
 tab-kiosks = Kiosks
 no-kiosks = There is no kiosk yet.
 kiosks-mean = If a kiosk has enrolled more than the register has from it, ask it for its list. If it cannot explain them, stop it.

@@ -500,6 +500,44 @@ renewed = Renouvelé.
 
 ## Kiosks
 
+## How the kiosks are
+health-title = État des kiosques
+health-means = Chaque kiosque le dit de lui-même, par la liaison montante. Son arriéré, ce sont les blocs qu’il détient et qui ne sont pas encore définitifs. Les listes sont récupérées chaque minute, à partir de dix minutes après le démarrage de ce nœud.
+health-in-touch = En contact
+health-silent = Silencieux
+health-no-uplink = Ce nœud n’a pas de liaison montante : il n’entend aucun kiosque.
+column-version = Version
+column-free-disk = Disque libre
+column-unfetched = Fiches à récupérer
+gigabytes = { $count } Go
+lists-fetch = Récupérer leurs listes maintenant
+lists-fetching = Les listes des kiosques en contact sont en route.
+call-fetch = Récupération des listes des kiosques
+problem-quota-below-enrolled = Ce kiosque a déjà inscrit { $number } téléphones. Son quota les compte aussi : indiquez-en un plus élevé.
+warning-confirmed = Lignes cochées par une personne, et payées même si cela les paie deux fois : { $count }
+needs-currency = Indiquez d’abord la devise sur la page des rapports. Le fichier de la banque la nomme, et ne peut plus changer ensuite.
+copy-of-paid = Ce lot est payé. Gardez la copie pour vos archives, et ne la donnez pas à la banque.
+
+## Erasure
+erase-title = Effacer ses informations
+erase-means = Le nom, les numéros et le lieu sont supprimés pour de bon, ici et dans les kiosques, pour chaque téléphone qu’a eu le ménage. Il garde son argent et ne reçoit plus d’aide. S’il se réinscrit, la question vous est posée.
+erase = Effacer pour de bon
+erase-confirm = Effacer pour de bon les informations de { $household } ? Aucune sauvegarde ne les rétablira.
+erase-done = Les informations sont effacées. Les sauvegardes précédentes les contiennent encore : faites-en une nouvelle et détruisez les autres.
+erased-household = Un ménage effacé
+erasures = Comptes effacés : { $count }
+erasures-confirmed = Chaque kiosque a confirmé avoir effacé ses fiches à leur sujet.
+erasures-at-kiosks = Ces kiosques n’ont pas encore confirmé. Ils sont prévenus par la liaison montante, ou par le prochain fichier du bateau.
+column-unerased = Fiches à effacer
+erasures-unwiped = Le dossier de données garde des traces de ces informations. Le nœud réessaie chaque minute, et il lui faut la place de deux copies des livres.
+erasures-damaged-copy = { $file }, dans le dossier de données, est endommagé et peut contenir ces informations. Supprimez-le si vous n’en avez plus besoin.
+call-erasures = Effacement d’informations de ménages
+doubt-erased = Il a un numéro, ou le nom et le lieu, d’un ménage dont les informations ont été effacées. Si vous le payez, aucun programme ne le paie deux fois.
+boat-erased = Fiches de ce kiosque que l’agence a fait effacer : { $count }
+problem-erased = Les informations de ce ménage ont été effacées. Pour revenir, il s’inscrit avec une nouvelle clé.
+problem-shared-key = Deux ménages sont inscrits sur ce téléphone et sont effacés ensemble. Excluez d’abord la fiche du second, puis effacez le premier.
+problem-cash-due = Ce compte a un retrait que la banque n’a pas encore payé. Terminez-le d’abord.
+
 tab-kiosks = Kiosques
 no-kiosks = Il n’y a pas encore de kiosque.
 kiosks-mean = Si un kiosque a inscrit plus de comptes que le registre n’en a de lui, demandez sa liste. S’il ne peut pas l’expliquer, bloquez-le.
