@@ -260,7 +260,7 @@ def killed_backup_or_restore_loses_the_books(binary: Path, trigger: bool) -> tup
         for command in ("backup", "restore"):
             for syncs in itertools.count(1):
                 saved, latest = place(), f"{command} {syncs}"
-                call(office, f"PUT households/{stall}", {"name": "stall", "place": latest})
+                done(office, f"PUT households/{stall}", {"name": "stall", "place": latest})
                 assert place() == latest
                 fuse.write_bytes(b"x" * syncs * trigger)
                 office.run(command, "daily", "--data", "agency")
