@@ -27,14 +27,14 @@ describe("takings and refunds", { concurrency: AT_ONCE }, () => {
     const second = await rig.open(stall.link, { ...NARROW, locale: "fr" });
     await sees(second, ".history li.in");
     await Promise.all([till, second].map((page) => open(page, sale)));
-    await tap(till, "Give the money back");
+    await tap(till, "Refund this sale");
     await sees(till, ".refund .note", /pays .?4\.00.? back.*cannot undo/);
     await shot(till, "refund-question");
     assert.deepEqual(await refundsBy(stall), []);
     // This browser does not hear of the first one's refund.
     await second.route("**/v1/history/*", (route) => route.abort());
     await tap(second, "Rendre l’argent");
-    await tap(till, "Yes, give back");
+    await tap(till, "Yes, refund");
     await sees(till, ".banner.paid", /Refund.*4\.00/);
     await tap(second, "Oui, rendre");
     await second.waitForURL((url) => url.hash === new URL(till.url()).hash);
