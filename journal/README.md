@@ -14,7 +14,7 @@ These twelve decisions shape everything else.
 | How do three days of trade fit through a slow link? | [A coder that learns people's habits](coder.md), and [one aggregate signature](signatures.md). |
 | How does a verdict arrive before the history? | [The ledger signs each fork's winner](named-winners.md). |
 | How can a phone do without the history? | [It keeps proofs of its own money](light-wallets.md). |
-| How does it reach a full node? | [Signed queries follow a route](routes-and-queries.md). [A second transport](mesh-in-the-product.md) was built to compare. |
+| How does it reach a full node? | [Signed queries follow a route](routes-and-queries.md). [A second transport](one-transport.md) was built, and lost. |
 | Why does a phone on an old disk not spend twice? | [It listens before it signs](recall.md), and [one signed statement answers a crowd](stamped-heads.md). |
 | When may a stall hand over the goods? | [The advice rests on evidence that she holds](advice-on-evidence.md). |
 | How does the ledger survive the loss of its disk? | [Three of four notaries store each checkpoint first](notaries.md). |
@@ -86,6 +86,8 @@ These twelve decisions shape everything else.
 | | [notice](notice.md) | One signed record spreads from neighbour to neighbour, and changes only advice. |
 | | [boat-files](boat-files.md) | A file has all that follows one checkpoint, under names that are no guesses, and catches nobody up. |
 | | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
+| | [one-transport](one-transport.md) | Two designs of a table of open asks lost to routes under overload, and were removed. |
+| | [parts-of-a-device](parts-of-a-device.md) | A device owns a wallet and a node, lends the one to the other, and asks two pure functions what its owner may do. |
 | | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |
 | | [live-circuits](live-circuits.md) | Gossip goes up a tree of circuits, and the feed comes down. Nothing is batched. |
 | | [signed-freshness](signed-freshness.md) | A node speaks for the ledger only on a recent stamp, and a wallet that hears heartbeats accepts nothing unanswered. |

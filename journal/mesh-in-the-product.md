@@ -1,5 +1,7 @@
 # The new transport in the product
 
+**`mesh` has since been removed, after [a second attempt](one-transport.md).** This entry describes it as it was.
+
 [`crates/mesh`](mesh.md) now runs in real devices, with `KESTREL_TRANSPORT=mesh` in the environment of every process. It is off by default.
 **It does not pass the second gate yet:** 65 device tests fail, seven of them with a wrong answer, and it is slower after a power cut. All figures are measured at 3bfb9644.
 
@@ -83,6 +85,3 @@ One run could change that: a power cut at 400 phones a core, where the old trans
   Only then port the attackers, without which no test shows that it resists them.
 
 Frames and items have golden tests. A fuzz target for frames was written and never run, so it is only in the history, as `fuzz_targets/mesh.rs`.
-
-## At 417 phones a core
-The question for separate machines: does either transport recover from a power cut when the processors run out? The shared machine is too busy to say.

@@ -1,5 +1,7 @@
 # One transport for light wallets, built beside the old one
 
+**`mesh` lost, and [has been removed](one-transport.md).** This entry describes it as it was.
+
 `crates/mesh` is whole and passes its own simulation. The old transport stays until the new one has done as well in the product. [A later entry](mesh-in-the-product.md) says how it was connected, and where the plan below was wrong.
 
 ## The problem
