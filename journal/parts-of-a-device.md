@@ -31,7 +31,7 @@ So a script made the split. It gave each method the parts that it or its callees
 ## No change of behaviour
 The deterministic simulation hashes every message and its time. For 120 seeds that hash is the same before the split, after it, and after the gates.
 Those are seeds 69,000 to 69,119, of which three in four were moved up by 2.0, 2.1 or 2.9 billion. The split changed no device test. Six planted bugs changed their text for it, and two for the gates.
-Seven of those eight were caught again within 54 seeds. `bounded-head-replies` was not caught in 250 seeds, where the usual sweep has 20,000.
+All eight were caught again: seven within 54 seeds, and `bounded-head-replies` at seed 297.
 
 ## Before and after
 Lines are those of `src/`. The last column is this work alone, without the features that came in beside it.
