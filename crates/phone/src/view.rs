@@ -331,8 +331,12 @@ impl<'a> View<'a> {
 
     /// See [`Device::payment_behind_stand_in`].
     pub fn behind_stand_in(&self, id: &BlockId) -> Option<Lookup> {
-        let judgement = self.device.payment_behind_stand_in(id)?;
-        Some(if judgement.is_final { Lookup::Found(judgement) } else { Lookup::Pending })
+        self.device.payment_behind_stand_in(id).map(|_| Lookup::Pending)
+    }
+
+    /// Why a payment of the owner's is not in her history. A full node lists them all once its stand-in has ended.
+    pub fn why_unlisted(&self) -> Error {
+        if self.device.lattice_if_full().is_some() { Error::LookingUp } else { Error::LeftHistory }
     }
 
     /// Whether the history may lack payments that came from this minute on.

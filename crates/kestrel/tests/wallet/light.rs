@@ -356,7 +356,7 @@ fn the_agency_cannot_be_a_light_wallet() {
 
 /// The stand-in is made of a light wallet's log, less one payment, and has a newer root than the lattice and its one peer.
 #[test]
-fn a_final_payment_that_only_the_lattice_beside_a_stand_in_holds_is_gone_and_not_unknown() {
+fn a_final_payment_that_only_the_lattice_beside_a_stand_in_holds_is_neither_gone_nor_unknown() {
     let mut village = Village::certifying("3", "0,all,0,1,5000,1\n0,all,0,3,9,1\n0,all,1,2,700,1\n", "--settled-all");
     let (dir, owner) = (village.town.dir.path().to_owned(), village.account(2));
     ["owner", "stale"].iter().for_each(|data| copy(&dir.join("net/all"), &dir.join(data)));
@@ -383,7 +383,7 @@ fn a_final_payment_that_only_the_lattice_beside_a_stand_in_holds_is_gone_and_not
     let (_stale, node) = (village.full("stale", 4, &[]), village.full("owner", 2, &["stale"]));
     wait(&node, "wallet", json!({ "money": { "balance": 705 }, "light": {} }));
     let (status, answer) = node.request(&format!("GET /v1/history/{old}"), &node.token().unwrap(), "").unwrap();
-    assert_eq!((status, &answer["code"]), (410, &json!("left-history")), "{answer}");
+    assert_eq!((status, &answer["code"]), (503, &json!("looking-up")), "{answer}");
     assert_eq!(get(&node, &format!("payments/{old}"))["final"], true);
 }
 

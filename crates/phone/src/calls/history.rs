@@ -105,7 +105,7 @@ impl Phone {
             (Some(number), _) => view.payment(number).map(Some),
             (None, _) if !view.may_answer_look_ups() => Err(Error::NotCaughtUp),
             (None, Some(Lookup::Pending)) => Err(Error::LookingUp),
-            (None, Some(Lookup::Found(_))) => Err(Error::LeftHistory),
+            (None, Some(Lookup::Found(_))) => Err(view.why_unlisted()),
             (None, _) => Ok(None),
         });
         payment.await?

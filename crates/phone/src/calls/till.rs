@@ -152,7 +152,7 @@ impl Till {
     pub fn add_up(self, view: &View<'_>, answers: &[BlockId]) -> Result<Counted, Error> {
         let mut numbers = Vec::from_iter(answers.iter().filter_map(|send| view.page.number_of(send)));
         if numbers.len() < answers.len() {
-            return Err(if view.has_compared() { Error::LeftHistory } else { Error::NotCaughtUp });
+            return Err(if view.has_compared() { view.why_unlisted() } else { Error::NotCaughtUp });
         }
         numbers.sort_unstable();
         let payments = numbers.into_iter().map(|number| counted_payment(view, number));
