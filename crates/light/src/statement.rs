@@ -123,7 +123,8 @@ impl Statement {
             rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
-        prover.count_steps((debts.reads() + settled.reads()) as usize);
+        prover.count_reads(&debts);
+        prover.count_reads(&settled);
         (statement, debtors)
     }
 
@@ -161,7 +162,8 @@ pub(crate) fn rejected_page<S: BlockStore>(
     sends.truncate(Item::REJECTED_PAGE);
     let (debts, settled) = (Debts::new(lattice), Debts::settled(lattice));
     let page = sends.into_iter().map(|(id, send)| (id, stated_owing(&debts, &settled, send))).collect();
-    prover.count_steps((debts.reads() + settled.reads()) as usize);
+    prover.count_reads(&debts);
+    prover.count_reads(&settled);
     page
 }
 

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
+use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{
     Acct, Address, Block, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, Proof, Ref, Run, Verdict,
 };
@@ -15,6 +16,8 @@ const WAITING_SHOWN: usize = 64;
 const FURTHER: usize = 200;
 /// Finding a block by its id takes as long as walking back over so many.
 const LOOK_UP_STEPS: usize = 8;
+/// So does reading one for an account's debts.
+const DEBT_READ_STEPS: usize = 8;
 /// The start of a lost branch is remembered for one in so many of its blocks.
 const MILESTONE_BLOCKS: u32 = 64;
 
@@ -40,6 +43,11 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
     /// Adds work that was done beside it for the same answer.
     pub fn count_steps(&self, steps: usize) {
         self.steps.set(self.steps.get() + steps as u64);
+    }
+
+    /// Adds the work of reading these debts.
+    pub fn count_reads(&self, debts: &Debts<S>) {
+        self.count_steps(debts.reads() as usize * DEBT_READ_STEPS);
     }
 
     /// A block and those before it.
