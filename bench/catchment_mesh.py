@@ -615,7 +615,12 @@ class Meter:
         if mesh.args.tally:
             tallies = self.tallies()
             figures["sent_by_each"] = commonest(tallies)
+            relay = mesh.phones[1 + radio.index(max(radio))]
             figures["sent_by_busiest"] = commonest([tallies[radio.index(max(radio))]])
+            figures["busiest_relay"] = {
+                "kind": relay.kind,
+                "links": [[link.kind, *(round(it, 1) for it in rates[link.index][:4])] for link in relay.links],
+            }
         for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
             figures[name] = {
                 kind: spread(row[column] for row in rows if row[-1] or column == 0)[: len(rows)]
