@@ -13,7 +13,7 @@ use super::Leg;
 
 /// The feed takes each level's detour twice, so a parent stands at most so many links from where the circuits meet,
 const LONGEST_DETOUR: u8 = 6;
-/// unless so many circuits go on from there already. Each costs the road two signatures for every push.
+/// unless so many circuits go on from there already. Each costs the road a MAC for every push.
 const MOST_PARALLEL: usize = 6;
 
 /// A request for a circuit towards the ledger.

@@ -1,8 +1,10 @@
 //! One end of a circuit. The relays can read all that crosses it, as any full node can, but can change nothing.
 //!
-//! Each end first sends its key and a fresh nonce. Every later message is signed together with both nonces, its stream
-//! and its number in that stream, so none can be forged, replayed, reordered or left out.
+//! Each end first sends its key and a fresh X25519 key. Every later message is authenticated together with both of the latter,
+//! its stream and its number in that stream, so none can be forged, replayed, reordered or left out. The first of each stream is
+//! signed. The rest have a MAC under the key that the ends have agreed, since every relay pays for each circuit's bytes.
 
+use curve25519_dalek::MontgomeryPoint;
 use kestrel_lattice::{Domain, Enrolment, Hash, Network, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -11,12 +13,17 @@ use super::{Data, Stream};
 /// The most bytes in a greeting, and in any later message.
 const GREETING_BYTES: usize = 1 << 10;
 const MESSAGE_BYTES: usize = 4 << 20;
+/// A forger has one try on each circuit, so SRTP's 80 bits are enough.
+const MAC_BYTES: usize = 10;
 
 /// One end of a circuit.
 pub struct Tunnel {
     ours: Terms,
+    /// The secret half of our X25519 key, and the MACs' key once the far end's greeting has come.
+    secret: [u8; 32],
+    mac_key: [u8; 32],
     theirs: Option<Greeting>,
-    /// How many signed messages each stream has had, and the part of the next that has come.
+    /// How many messages each stream has had, and the part of the next that has come.
     sent: [u64; 2],
     received: [u64; 2],
     partial: [Vec<u8>; 2],
@@ -30,10 +37,10 @@ struct Greeting {
     terms: Terms,
 }
 
-/// The part of a greeting that every later signature covers.
+/// The part of a greeting that every later message covers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Terms {
-    nonce: [u8; 16],
+    exchange_key: [u8; 32],
     /// Whether this end has opened the circuit as a probe.
     is_probe: bool,
 }
@@ -62,11 +69,13 @@ pub enum Heard {
 pub struct Broken;
 
 impl Tunnel {
-    /// Returns the greeting to send first on the control stream. `nonce` must be fresh and unguessable.
-    pub fn new(key: PublicKey, enrolment: Option<Enrolment>, nonce: [u8; 16], is_probe: bool) -> (Self, Vec<u8>) {
-        let terms = Terms { nonce, is_probe };
+    /// Returns the greeting to send first on the control stream. `seed` must be fresh and secret.
+    pub fn new(key: PublicKey, enrolment: Option<Enrolment>, seed: [u8; 16], is_probe: bool) -> (Self, Vec<u8>) {
+        let secret = blake3::derive_key("kestrel 2027 circuit exchange key", &seed);
+        let terms = Terms { exchange_key: MontgomeryPoint::mul_base_clamped(secret).0, is_probe };
         let greeting = postcard::to_stdvec(&Greeting { key, enrolment, terms }).expect("plain data always serialises");
-        (Self { ours: terms, theirs: None, sent: [0; 2], received: [0; 2], partial: Default::default() }, greeting)
+        let (mac_key, theirs, sent, received, partial) = Default::default();
+        (Self { ours: terms, secret, mac_key, theirs, sent, received, partial }, greeting)
     }
 
     /// The key in the far end's greeting.
@@ -83,12 +92,15 @@ impl Tunnel {
         }
     }
 
-    /// Signs the next message of a stream. The far end's greeting must have come.
+    /// Authenticates the next message of a stream. The far end's greeting must have come.
     pub fn seal(&mut self, network: &Network, key: &SecretKey, stream: Stream, message: &[u8]) -> Vec<u8> {
         let theirs = self.theirs.as_ref().expect("nothing is sent before the greeting has come");
         let subject =
             subject(network, [self.ours, theirs.terms], &theirs.key, stream, self.sent[stream as usize], message);
         self.sent[stream as usize] += 1;
+        if self.sent[stream as usize] > 1 {
+            return [&self.mac(&subject)[..], message].concat();
+        }
         let signature =
             postcard::to_stdvec(&key.sign(Domain::Circuit, &subject)).expect("plain data always serialises");
         [&signature, message].concat()
@@ -108,13 +120,25 @@ impl Tunnel {
         let bytes = std::mem::take(&mut self.partial[stream]);
         let Some(theirs) = &self.theirs else { return self.hear_greeting(network, ours, &bytes) };
 
-        let (signature, message) = postcard::take_from_bytes::<Signature>(&bytes).map_err(|_| Broken)?;
-        let subject = subject(network, [theirs.terms, self.ours], ours, data.stream, self.received[stream], message);
-        if !theirs.key.signed(Domain::Circuit, &subject, &signature) {
+        let number = self.received[stream];
+        let subject_of = |message| subject(network, [theirs.terms, self.ours], ours, data.stream, number, message);
+        let (is_authentic, message) = if number == 0 {
+            let (signature, message) = postcard::take_from_bytes::<Signature>(&bytes).map_err(|_| Broken)?;
+            (theirs.key.signed(Domain::Circuit, &subject_of(message), &signature), message)
+        } else {
+            let (mac, message) = bytes.split_first_chunk().ok_or(Broken)?;
+            // A mismatch ends the circuit, so the time that the comparison takes tells a relay nothing that it can use.
+            (*mac == self.mac(&subject_of(message)), message)
+        };
+        if !is_authentic {
             return Err(Broken);
         }
         self.received[stream] += 1;
         Ok(Heard::Message(message.to_vec()))
+    }
+
+    fn mac(&self, subject: &Hash) -> [u8; MAC_BYTES] {
+        *blake3::keyed_hash(&self.mac_key, &subject.0).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
     fn hear_greeting(&mut self, network: &Network, ours: &PublicKey, bytes: &[u8]) -> Result<Heard, Broken> {
@@ -123,6 +147,8 @@ impl Tunnel {
         if greeting.key == *ours || !is_enrolled && greeting.key != *network.ledger() {
             return Err(Broken);
         }
+        let shared = MontgomeryPoint(greeting.terms.exchange_key).mul_clamped(self.secret);
+        self.mac_key = blake3::derive_key("kestrel 2027 circuit MAC key", &shared.0);
         Ok(Heard::Greeting(Box::new(self.theirs.insert(greeting).key)))
     }
 }

@@ -25,7 +25,7 @@ use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
 const MOST_QUEUED: usize = 8 << 20;
-/// The messages of one flush share a signature, up to this many bytes. None can be read before all have come.
+/// The messages of one flush share a MAC, up to this many bytes. None can be read before all have come.
 const SEALED_TOGETHER: usize = 4 << 10;
 
 /// One device's circuits: those that it relays, and those that end at it.
@@ -33,7 +33,7 @@ pub(crate) struct Circuits {
     pub switch: Switch,
     splicer: Splicer,
     ends: BTreeMap<Leg, End>,
-    nonces: blake3::OutputReader,
+    seeds: blake3::OutputReader,
     next_peer: u64,
     parent: Parent,
     opener: Opener,
@@ -67,7 +67,7 @@ impl Circuits {
             switch: Switch::default(),
             splicer: Splicer::default(),
             ends: BTreeMap::new(),
-            nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
+            seeds: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
             next_peer: Peer::FIRST_CIRCUIT.0,
             parent: Parent::default(),
             opener: Opener::default(),
@@ -96,7 +96,7 @@ impl<D: Disk> Device<D> {
         self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
     }
 
-    /// For tests, which see only cells on the links: the messages that it has sent on circuits since the last call. None
+    /// For tests and tallies, which see only cells on the links: the messages that it has sent on circuits since the last call. None
     /// are kept before the first call.
     pub fn take_sent_on_circuits(&mut self) -> Vec<Message> {
         self.circuits.watched.replace(Vec::new()).unwrap_or_default()
@@ -143,9 +143,9 @@ impl<D: Disk> Device<D> {
 
     fn greet_far_end(&mut self, leg: Leg, opening: &Cell, opener: Side) {
         let is_probe = opener == Side::Near && matches!(opening, Cell::Probe(..));
-        let (identity, now, mut nonce) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
-        self.circuits.nonces.fill(&mut nonce);
-        let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
+        let (identity, now, mut seed) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
+        self.circuits.seeds.fill(&mut seed);
+        let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), seed, is_probe);
         self.circuits.switch.send(&leg, Stream::Control, &[&greeting]);
         let end = End {
             tunnel,
@@ -189,7 +189,7 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Ends a flush. What the role has said on circuits is signed and cut into cells, and the cells that are due go out.
+    /// Ends a flush. What the role has said on circuits is authenticated and cut into cells, and the cells that are due go out.
     pub(crate) fn send_on_circuits(&mut self) {
         let is_on_circuit =
             |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if peer.is_circuit());
@@ -250,8 +250,8 @@ impl<D: Disk> Device<D> {
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
         let sealed = end.tunnel.seal(self.node.role.network(), &self.cx.identity.key, stream, messages);
         // Other circuits carry some of these messages too, and a link sends equal cells only once.
-        let (signature, mut rest) = sealed.split_at(sealed.len() - messages.len());
-        let mut parts = vec![signature];
+        let (mac, mut rest) = sealed.split_at(sealed.len() - messages.len());
+        let mut parts = vec![mac];
         while let Ok((_, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
             parts.push(&rest[..rest.len() - after.len()]);
             rest = after;

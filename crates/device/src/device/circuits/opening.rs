@@ -136,7 +136,7 @@ impl<D: Disk> Device<D> {
         let last = opener.last_probe.map(|(address, _)| address);
         let (address, peer) = *relays.iter().find(|(address, _)| Some(*address) > last).unwrap_or(&relays[0]);
         let mut salt = Salt::default();
-        self.circuits.nonces.fill(&mut salt);
+        self.circuits.seeds.fill(&mut salt);
         (peer, address, salt)
     }
 }
