@@ -149,6 +149,7 @@ class Run:
     async def insist(self, phone: Node, path: str, body: Json | None = None, method: str | None = None) -> Json:
         began = now()
         while (reply := await phone.call(path, body, method=method))[0] != 200:
+            self.refusals[f"{path.partition('/')[0].partition('?')[0]}: {reply[1].get('code', reply[0])}"] += 1
             await pause(began, 0.5)
         return reply[1]
 
@@ -181,6 +182,7 @@ class Run:
         key, order = f"order-{len(self.payments)}", {"to": payment.payee.address, "amount": payment.amount}
         if payment.sale:
             order["request"] = await self.show_request(payment)
+            payment.at["ordered"] = now()
         codes: set[str] = set()
         while True:
             status, answer = await payment.payer.call("payments", order, key)
@@ -267,6 +269,7 @@ class Run:
         if sales:
             figures["hand_over_s"] = times(p.seconds_to("accept") for p in sales)
             figures["hand_over_or_risky_s"] = times(p.seconds_to("accept", "risky") for p in sales)
+            figures["request_read_s"] = times((p.seconds_to("ordered") for p in sales), 2)
             figures["counted_by_hand"] = sum("counted by hand" in p.at for p in sales)
             figures["saved_to_bare_address_s"] = times((p.seconds_to("saved") for p in bare), 2)
         return figures | {

@@ -615,6 +615,8 @@ class Meter:
         if mesh.args.tally:
             tallies = self.tallies()
             figures["sent_by_each"] = commonest(tallies)
+            full = [it for it, phone in zip(tallies, mesh.phones[1:], strict=True) if phone.kind == "full"]
+            figures["sent_by_each_full_node"] = commonest(full)
             relay = mesh.phones[1 + radio.index(max(radio))]
             figures["sent_by_busiest"] = commonest([tallies[radio.index(max(radio))]])
             figures["busiest_relay"] = {

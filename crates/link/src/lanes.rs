@@ -63,13 +63,13 @@ impl Outbox {
     }
 
     /// Hands QUIC the bytes for its next datagram. It holds about `window` unacknowledged bytes at most.
-    pub(crate) fn feed(&mut self, connection: &mut Connection, window: u64) -> Result<(), Broken> {
+    pub(crate) fn feed(&mut self, connection: &mut Connection, window: u64, rate: u64) -> Result<(), Broken> {
         let lost = connection.stats().path.lost_bytes;
         self.unsent += (lost - self.lost) as usize;
         self.lost = lost;
         while self.unsent < 2 * DATAGRAM {
             let Some((lane, bytes)) = self.write_next(connection, window)? else { break };
-            self.shares.charge(lane, bytes);
+            self.shares.charge_at_rate(lane, bytes, rate);
             self.unsent += bytes;
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! Strict priority would let a lane that is always full starve the others. A bundle in the bulk lane is often what would
 //! end the congestion in the news lane, so the link would then never recover. See `journal/lane-shares.md`.
 
-use crate::LANES;
+use crate::{LANES, SLOW_RATE};
 
 /// What a byte costs in each lane. Lanes that are all busy therefore share a link 4:2:2:1.
 const COSTS: [u64; LANES] = [1, 2, 2, 4];
@@ -30,6 +30,12 @@ impl Shares {
         let mut lanes = std::array::from_fn(|lane| lane);
         lanes.sort_by_key(|lane| self.spent[*lane]);
         lanes
+    }
+
+    /// On a slow radio the bytes count for more, so that a head start lasts two seconds and not a minute.
+    pub(crate) fn charge_at_rate(&mut self, lane: usize, bytes: usize, rate: u64) {
+        let weight = if rate < SLOW_RATE { HEAD_START / (2 * rate) } else { 1 };
+        self.charge(lane, bytes * weight as usize);
     }
 
     /// Charges a lane for so many bytes. Any lane that was ahead of it had nothing to carry, and keeps only its head start.

@@ -121,13 +121,7 @@ impl<D: Disk> Device<D> {
                 }
             }
             Message::Overloaded { millis } => {
-                let is_next_hop =
-                    [self.cx.transport.router.next_hop(), self.cx.transport.shortcuts.next_hop()].contains(&Some(peer));
-                // In a village that is cut off, a liar could otherwise keep its false route from ever being given up.
-                if is_next_hop
-                    && !self.cx.transport.has_false_route(&self.cx.clock)
-                    && self.cx.transport.relay.waits_for(peer)
-                {
+                if self.is_held_up_by(peer) {
                     self.cx.clock.inherit_overload(Duration::from_millis(millis.into()));
                 }
             }
@@ -222,6 +216,24 @@ impl<D: Disk> Device<D> {
         }
         // Any relay may have put anything there, and only what has been checked is passed on.
         report.set_handover(self.node.role.network());
+    }
+
+    /// Whether queries wait for this next hop. In a village that is cut off that does not count, or a liar could keep its false
+    /// route from ever being given up.
+    fn is_held_up_by(&self, peer: Peer) -> bool {
+        let transport = &self.cx.transport;
+        let is_next_hop = [transport.router.next_hop(), transport.shortcuts.next_hop()].contains(&Some(peer));
+        is_next_hop && !transport.has_false_route(&self.cx.clock) && transport.relay.waits_for(peer)
+    }
+
+    /// The device is overloaded while its queries wait for a link that `is_congested`. A few wallets can fill a slow radio, and
+    /// those are no crowd. The neighbour could claim an overload anyway, so it gains nothing by reading slowly.
+    pub fn review_link_queues(&mut self, is_congested: impl Fn(Peer) -> bool) {
+        let mut next_hops =
+            self.cx.transport.router.next_hop().into_iter().chain(self.cx.transport.shortcuts.next_hop());
+        if next_hops.any(|peer| is_congested(peer) && self.is_held_up_by(peer)) {
+            self.cx.clock.note_crowd();
+        }
     }
 
     fn hear_report(&mut self, peer: Peer, label: u32, mut report: Box<Report>) {

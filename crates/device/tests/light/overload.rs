@@ -217,3 +217,42 @@ fn a_lost_uplink_costs_each_wallet_few_messages() {
     let each = sent.get() / WALLETS.len();
     assert!(each < 50, "{each} messages from each wallet");
 }
+
+/// Counts the messages of one kind that the last device of a road sends in 150 s. No report and no cell comes back to it.
+fn count_behind_silence(kind: char, each_second: impl Fn(&mut Mesh), is_counted: fn(&Light) -> bool) -> usize {
+    let (mut mesh, count) = (Mesh::new(&format!("LGll{kind}")), Rc::new(Cell::new(0)));
+    mesh.chain(&[LEDGER, GATEWAY, 2, 3]);
+    mesh.wait(30);
+    let counter = count.clone();
+    mesh.meddle(move |from, to, message| match &message {
+        Message::Light(Light::Report(..) | Light::Circuit(..)) if to == 4 => Vec::new(),
+        Message::Light(light) => {
+            counter.set(counter.get() + usize::from(from == 4 && is_counted(light)));
+            vec![message]
+        }
+        _ => vec![message],
+    });
+    mesh.join(3, 4);
+    for _ in 0..150 {
+        each_second(&mut mesh);
+        mesh.wait(1);
+    }
+    count.get()
+}
+
+#[test]
+fn a_wallet_floods_nothing_while_its_query_waits_for_a_congested_link() {
+    let [congested, free] = [true, false].map(|is_congested| {
+        let review = |mesh: &mut Mesh| mesh[4].review_link_queues(|_| is_congested);
+        count_behind_silence('l', review, |message| matches!(message, Light::FloodedQuery(_)))
+    });
+    assert!(congested == 0 && free > 0, "{congested} floods, and {free} on a free link");
+}
+
+#[test]
+fn an_overloaded_node_gives_its_circuit_longer_to_open() {
+    let is_join = |message: &Light| matches!(message, Light::Circuit(_, kestrel_light::circuit::Cell::Join(_)));
+    let overloaded = count_behind_silence('F', |mesh| mesh[4].note_overload(), is_join);
+    let usual = count_behind_silence('F', |_| {}, is_join);
+    assert!(overloaded <= 2 && usual >= 4, "{overloaded} circuits, and usually {usual}");
+}

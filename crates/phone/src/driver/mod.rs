@@ -310,6 +310,7 @@ impl Driver {
         if self.links.take_overload() {
             self.device.note_overload();
         }
+        self.device.review_link_queues(|peer| self.links.stats(LinkId(peer.0)).is_some_and(|it| it.is_congested()));
         // A call that only reads leaves the device with nothing to do.
         let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
         let actions = self.device.flush(self.uptime())?;
@@ -384,6 +385,7 @@ impl Driver {
             }
         }
         self.links.send_all(&messages);
+        self.tally.count_circuits(&mut self.device);
         self.tally.poll(self.uptime());
     }
 }

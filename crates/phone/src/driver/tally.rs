@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::time::Duration;
 
-use kestrel_device::Message;
+use kestrel_device::{Device, Message};
+use kestrel_store::Folder;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// A kind is so many words of a message's `Debug` form, such as `Light.Route.Some`.
@@ -19,10 +20,23 @@ pub struct Tally {
 
 impl Tally {
     pub fn count(&mut self, message: &Message, bytes: usize) {
-        if tracing::enabled!(target: "tally", tracing::Level::DEBUG) {
-            let sent = self.sent.entry(kind(message)).or_default();
-            *sent = (sent.0 + 1, sent.1 + bytes);
+        if is_on() {
+            self.add(kind(message), bytes);
         }
+    }
+
+    /// Counts apart the messages that the device has put into cells.
+    pub fn count_circuits(&mut self, device: &mut Device<Folder>) {
+        if is_on() {
+            for message in device.take_sent_on_circuits() {
+                self.add(format!("InCircuit.{}", kind(&message)), message.encode().len());
+            }
+        }
+    }
+
+    fn add(&mut self, kind: String, bytes: usize) {
+        let sent = self.sent.entry(kind).or_default();
+        *sent = (sent.0 + 1, sent.1 + bytes);
     }
 
     pub fn poll(&mut self, now: Duration) {
@@ -35,12 +49,17 @@ impl Tally {
     }
 }
 
+fn is_on() -> bool {
+    tracing::enabled!(target: "tally", tracing::Level::DEBUG)
+}
+
 fn kind(message: &Message) -> String {
     let mut words = FirstWords(Vec::new());
     _ = match message {
         Message::Light(kestrel_light::Message::Query { query, .. }) => {
             write!(words, "Query{:?}{:?}", query.way, query.question.request)
         }
+        Message::Light(kestrel_light::Message::Circuit(_, cell)) => write!(words, "Circuit{cell:?}"),
         _ => write!(words, "{message:?}"),
     };
     words.0.join(".")

@@ -111,7 +111,9 @@ impl<D: Disk> Device<D> {
         }
         for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
-            let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
+            // Behind a queue, a new circuit would only begin the same wait again.
+            let delay = clock.overload_delay();
+            let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at + delay);
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
             // A node that probes has no link to this one, so the link is to another device with the same key.
             let is_needless = has_direct_link && end.tunnel.prober() != Some(Side::Far) || self.is_left_over(end);
