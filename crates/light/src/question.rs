@@ -41,6 +41,9 @@ pub enum Request {
         /// Whether the asker has lost her chain and will go by what light wallets give back, so that all must hear.
         is_chain_lost: bool,
     },
+    /// The check of a payment for which the asker waits at her till. A gateway also sends her leaf once that settles it, which
+    /// is quicker than the feed's way down the tree of circuits.
+    Sale(BlockId),
 }
 
 /// What a wallet follows at a full node, besides its owner's head and the payments to her.
@@ -74,9 +77,9 @@ impl Question {
         Self { challenge, asker, request: Request::Watch(WatchRequest { blocks, ..WatchRequest::default() }) }
     }
 
-    /// Whether it is a [`Request::Check`].
+    /// Whether it is a [`Request::Check`] or a [`Request::Sale`].
     pub fn is_check(&self) -> bool {
-        matches!(self.request, Request::Check { .. })
+        matches!(self.request, Request::Check { .. } | Request::Sale(_))
     }
 
     /// Whether it is a [`Request::Head`].
@@ -104,6 +107,7 @@ impl Question {
         match &self.request {
             Request::Watch(WatchRequest { blocks, .. }) | Request::Check { blocks, .. } => blocks,
             Request::Head { held, .. } => held.as_slice(),
+            Request::Sale(send) => std::slice::from_ref(send),
         }
     }
 
@@ -111,7 +115,7 @@ impl Question {
     pub fn wants(&self) -> &[Want] {
         match &self.request {
             Request::Watch(watch) => &watch.wants,
-            Request::Check { .. } | Request::Head { .. } => &[],
+            Request::Check { .. } | Request::Head { .. } | Request::Sale(_) => &[],
         }
     }
 
@@ -119,7 +123,7 @@ impl Question {
     pub fn payees(&self) -> &[Address] {
         match &self.request {
             Request::Watch(WatchRequest { payees, .. }) | Request::Check { payees, .. } => payees,
-            Request::Head { .. } => &[],
+            Request::Head { .. } | Request::Sale(_) => &[],
         }
     }
 

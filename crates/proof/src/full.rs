@@ -111,7 +111,7 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
     }
 
     /// Whether the leaves reach this id's sequence number.
-    fn is_covered(&self, id: &BlockId) -> bool {
+    pub fn is_covered(&self, id: &BlockId) -> bool {
         let Some((account, (state, _))) = self.lattice.account(&id.account).zip(self.tree) else { return false };
         id.seq < state.height(account)
     }

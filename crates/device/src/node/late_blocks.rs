@@ -29,6 +29,8 @@ impl Part {
 pub(crate) struct LateBlocks {
     /// The last of each account.
     blocks: BTreeMap<Address, Late>,
+    /// The owner's send that has just paid a request. Its head goes at once.
+    pub sale: Option<BlockId>,
     gateway: Option<[u8; 4]>,
     /// Since when a full node has had a route to the ledger and no gossip along it, and how many of its blocks it has searched.
     stalled: Option<(Duration, u32)>,

@@ -158,6 +158,9 @@ impl<D: Disk> Wallet<D> {
             self.log_sale(node, sale, &entry, order.amount)?;
         }
         let id = self.sign(node, cx, entry)?;
+        if sale.is_some() {
+            node.late_blocks.sale = Some(id);
+        }
         if let Some(wallet) = node.role.wallet_mut() {
             wallet.end_look_up(&order.to);
         }

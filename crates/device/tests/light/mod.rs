@@ -58,6 +58,7 @@ mod returned_claims;
 mod returning_uplink;
 mod roles;
 mod routes;
+mod sales;
 mod shortcuts;
 mod slow_answers;
 mod stamped_heads;

@@ -76,7 +76,7 @@ impl FloodedQuery {
         let question = &self.query.question;
         let purpose = match question.request {
             Request::Watch(_) => Purpose::Watch,
-            Request::Check { .. } => Purpose::Check,
+            Request::Check { .. } | Request::Sale(_) => Purpose::Check,
             Request::Head { .. } => Purpose::Head,
         };
         SlotKey { asker: question.asker, purpose }

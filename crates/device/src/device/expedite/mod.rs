@@ -4,6 +4,8 @@
 //! So a device that holds a block which is late sends its *signed head* ahead, from hop to hop in the urgent lane. That is about
 //! 200 bytes whatever the chain's length, and only the owner's key can make one. The ledger names it in answer to her head
 //! query, and she then waits for the chain. If she has left the witness and the chain is short, it follows the same way.
+//!
+//! The head of a send that pays a request goes at once. The stall waits until that is final, and the tree of circuits is slower.
 
 mod queue;
 
@@ -78,13 +80,14 @@ impl<D: Disk> Device<D> {
         let next_hop = self.hop_to_ledger();
         let gateway = self.route().and_then(|route| route.gateway());
         self.node.late_blocks.follow_gateway(gateway);
+        let sale = self.node.late_blocks.sale.take().map(|send| (send, Part::Head));
         if next_hop.is_some() {
             self.review_late_blocks();
             let is_absent = |id: &BlockId| {
                 id.account != self.cx.identity.address()
                     && !self.cx.neighbours.iter().any(|(peer, it)| !peer.is_circuit() && it.address == id.account)
             };
-            for (id, part) in self.node.late_blocks.take_due(&self.cx.clock, is_absent) {
+            for (id, part) in sale.into_iter().chain(self.node.late_blocks.take_due(&self.cx.clock, is_absent)) {
                 let evidence = self.evidence_to_expedite(&id, part);
                 if !self.has_uploaded(&evidence) {
                     self.expediter.push(self.cx.clock.now(), None, evidence);

@@ -731,7 +731,10 @@ impl<D: Disk> Role<D> for Full<D> {
             // A forgery is found out below.
             _ = stand_in.light.admit(cx, peer, evidence.clone());
         }
-        Ok(self.take_evidence(cx, peer, Source::Neighbour(cx.address_of(peer)), evidence)?)
+        let known = self.lattice.len();
+        let verified = self.take_evidence(cx, peer, Source::Neighbour(cx.address_of(peer)), evidence)?;
+        self.feed.note_brought(&self.lattice, peer, known);
+        Ok(verified)
     }
 
     fn admit_keep(&mut self, cx: &mut Context<D>, peer: Peer, keep: Keep) -> Result<Verified, Offence> {

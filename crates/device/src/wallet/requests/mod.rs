@@ -80,22 +80,25 @@ impl<F: File> Requests<F> {
 /// Call each of these straight after [`Wallet::review_history`] has said that no work is left.
 impl<D: Disk> Wallet<D> {
     /// Opens a request, unless that has been done in this run. Says whether it has.
-    pub fn open_request(&mut self, node: &Node<D>, cx: &mut Context<D>, name: RequestName) -> bool {
+    pub fn open_request(&mut self, node: &mut Node<D>, cx: &mut Context<D>, name: RequestName) -> bool {
         self.open_or_resume(node, cx, name, None)
     }
 
     /// [`Wallet::open_request`] for a client that will call [`Wallet::serve`] before it shows an answer.
-    pub fn open_sale(&mut self, node: &Node<D>, cx: &mut Context<D>, sale: TillSale) -> bool {
+    pub fn open_sale(&mut self, node: &mut Node<D>, cx: &mut Context<D>, sale: TillSale) -> bool {
         self.open_or_resume(node, cx, RequestName::of_key(sale.key.as_bytes()), Some(sale))
     }
 
     fn open_or_resume(
         &mut self,
-        node: &Node<D>,
+        node: &mut Node<D>,
         cx: &mut Context<D>,
         name: RequestName,
         sale: Option<TillSale>,
     ) -> bool {
+        if let Some(wallet) = node.role.wallet_mut() {
+            wallet.note_till(cx.clock.now());
+        }
         if self.requests.open.resume(name) {
             return true;
         }

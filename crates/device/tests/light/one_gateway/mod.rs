@@ -113,7 +113,7 @@ fn kind_of(message: &Message) -> &'static str {
         Message::Light(Light::Query { query, .. }) => match query.question.request {
             Request::Head { .. } if query.way == Way::Shortcut => "head queries, nearby",
             Request::Head { .. } => "head queries",
-            Request::Check { .. } => "checks",
+            Request::Check { .. } | Request::Sale(_) => "checks",
             Request::Watch(_) if query.way == Way::Shortcut => "watches, nearby",
             Request::Watch(_) => "watches",
         },
