@@ -364,7 +364,7 @@ class Run:
     async def peak(self, share: float = 1) -> Json:
         meter = Meter(self.mesh)
         started = await self.trade(self.args.rate * share, self.args.seconds)
-        costs = meter.read()
+        costs = await meter.read_aside()
         await self.finish(started.values())
         return self.times(started) | costs
 
@@ -381,7 +381,7 @@ class Run:
 
         meter, fading = Meter(self.mesh), self.spawn(fade())
         started = await self.trade(self.args.rate, self.args.patchy)
-        costs = meter.read()
+        costs = await meter.read_aside()
         await self.finish(started.values())
         fading.cancel()
         self.mesh.switch([self.mesh.uplink], True)

@@ -516,6 +516,9 @@ class Meter:
         return [phone.read_tally() for phone in self.mesh.phones[1:] if self.mesh.args.tally]
 
     def sample(self) -> None:
+        self.samples.append(self.take_sample())
+
+    def take_sample(self) -> Sample:
         cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
         rows = [
             list(map(int, row[1:9]))
@@ -525,7 +528,7 @@ class Meter:
         nodes = [node for node in (self.mesh.ledger, *self.mesh.phones) if node.process and node.is_sampled]
         spent = {node: node.time_spent() for node in nodes}
         idle, ticks = sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
-        self.samples.append(Sample(now(), self.mesh.counts(), idle, ticks, spent))
+        return Sample(now(), self.mesh.counts(), idle, ticks, spent)
 
     def time_spent(self, until: float) -> Json:
         """The percent of the time up to then that each kind of node has spent on each thing, on average.
@@ -554,7 +557,7 @@ class Meter:
     async def keep_sampling(self) -> None:
         while True:
             await asyncio.sleep(10)
-            self.sample()
+            self.samples.append(await asyncio.to_thread(self.take_sample))
             if self.mesh.args.verbose:
                 rates, busiest, idle = self.between(*self.samples[-2:])
                 packets = round(sum(rate.packets_out + rate.packets_back for rate in rates))
@@ -571,6 +574,12 @@ class Meter:
             if link.kind in busiest:
                 busiest[link.kind] = round(max(busiest[link.kind], rate.out, rate.back))
         return rates, busiest, round((late.idle_ticks - early.idle_ticks) / max(1, late.all_ticks - early.all_ticks), 2)
+
+    async def read_aside(self) -> Json:
+        """A reading takes a second or two, which must not count in the times of the payments that are under way."""
+        self.sampling.cancel()
+        await asyncio.wait([self.sampling])
+        return await asyncio.to_thread(self.read)
 
     def read(self, until: float = math.inf) -> Json:
         """`until` ends `time_spent` early, so that it leaves the slowest tenth out."""

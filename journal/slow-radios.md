@@ -36,7 +36,7 @@ On real processes the payment behind the road of 300 B/s is now final in 19 s, f
 - With a limit of 10 s for the whole handshake, one loss at 300 B/s made every later try fail too, since each queued behind the last.
 
 ## A valley of lossy radios
-**This is not cured.** `bench/history.py` ran fifteen phones on links of 2 KB/s with 20% loss, with 0.4 payments a second and faults (seed 869953168). A full phone 13 links from the ledger was still behind 300 s after the last fault.
+`bench/history.py` ran fifteen phones on links of 2 KB/s with 20% loss, with 0.4 payments a second and faults (seed 869953168). A full phone 13 links from the ledger was still behind 300 s after the last fault.
 It failed so at 8cb6c1ae, and again with [fewer wake-ups](wake-ups.md). In that second run the phone also forked, after losing its disk twice while no answer could reach it, which is the known B2. Neither run had the new handshake.
 
 We had guessed that starting links was the cause here too. The phone's log says otherwise.
@@ -54,4 +54,29 @@ A longer wait for the circuit was not tried, since the floods would remain. Two 
 
 The faults differed, since their draws depend on timing.
 
-**Tests.** `link/tests/slow.rs`, and the two slow roads in `regressions/slow_hardware.py`.
+**The 410 was a wrong answer.** The phone's stand-in had yet to list a final payment that its lattice held, and the call took that for one that had left the history for good. A full node lists every payment in the end, so it now answers 503.
+That is from reading the only path on which a full node could answer 410. The record of that run was not kept. A test had required the 410.
+
+### What filled the links
+The phones' tallies of one more run showed floods at a third of all bytes, and expedited heads at a sixth. Both go in the urgent lane, whose head start of 128 KB lasts over a minute at 2 KB/s.
+So routed queries and circuits starved, and that silence started more floods. Backpressure never began, since it needs a crowd of 16 owners and the valley had 15.
+
+- **Lanes.** Under 5 KB/s, a head start lasts two seconds.
+- **Queues.** A device is overloaded while its queries wait for such a link with two seconds of queue. An overloaded node gives its circuit two minutes more to open.
+
+Each row is one run on a very busy machine. Before, three of four runs had not settled after 300 s.
+
+| | Settled after the last fault | Checks over 60 s | Stale last balances |
+|---|---|---|---|
+| 22fac1b3 | 275 s | 2 | 3 |
+| Lanes alone | 164 s | 0 | 1 |
+| Queues alone | 199 s | 0 | 3 |
+| Both | 169 s | 1 | 0 |
+| Both | 121 s | 6 | 2 |
+
+With both, the busiest phone sent 17 KB of flooded queries in six minutes, against 92 KB with lanes alone. The last run also found two links later than the judge allows.
+
+**The judge still fails every run.** The busiest links carry about 1.3 KB/s of the 1.6 that they can, and most of that is now the payments' own watches and reports. So a check can wait over a minute.
+A stale last balance is right, but its last cents are not final yet. The judge looks 5 s after the ledger has gone quiet, and a report takes 10 to 20 s to cross this valley. The judge was left as it is.
+
+**Tests.** `link/tests/slow.rs`, the last two of `device/tests/light/overload.rs`, and the two slow roads in `regressions/slow_hardware.py`.
