@@ -62,6 +62,8 @@ The phones' tallies of one more run showed floods at a third of all bytes, and e
 So routed queries and circuits starved, and that silence started more floods. Backpressure never began, since it needs a crowd of 16 owners and the valley had 15.
 
 - **Lanes.** Under 5 KB/s, a head start lasts two seconds.
+  In simulated time a cell still waited 12 to 29 s behind urgent messages, inside QUIC, which sends what it holds by strict priority. With equal priorities on such a link it waits 4 s at the median. That came after the runs below.
+  One of those 30 links died, when it was filled straight after its handshake. That was not traced.
 - **Queues.** A device is overloaded while its queries wait for such a link with two seconds of queue. An overloaded node gives its circuit two minutes more to open.
 
 Each row is one run on a very busy machine. Before, three of four runs had not settled after 300 s.

@@ -6,13 +6,16 @@ use bytes::{Buf, Bytes};
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
 use crate::shares::Shares;
-use crate::{DATAGRAM, LANES, Lane, MAX_MESSAGE, MAX_QUEUED};
+use crate::{DATAGRAM, LANES, Lane, MAX_MESSAGE, MAX_QUEUED, SLOW_RATE};
 
 /// What a waiting message costs beyond its bytes, so that a heap of tiny ones is bounded too.
 const BOOKKEEPING: usize = 64;
 
 /// More than the bytes of a datagram that are not a lane's: headers, an acknowledgement and a report.
 const OVERHEAD: usize = 100;
+
+/// QUIC sends the lane with the highest first.
+const PRIORITIES: [i32; LANES] = [2, 1, 1, 0];
 
 /// The lanes can carry no more: a bound was passed, or the peer broke the protocol.
 #[derive(Debug, PartialEq, Eq)]
@@ -39,12 +42,11 @@ struct Waiting {
 
 impl Outbox {
     pub(crate) fn open(connection: &mut Connection) -> Option<Self> {
-        let mut open = |priority| {
+        let mut open = || {
             let stream = connection.streams().open(Dir::Uni)?;
-            connection.send_stream(stream).set_priority(priority).ok()?;
             Some(Waiting { stream, messages: VecDeque::new(), bytes: 0 })
         };
-        Some(Self { lanes: [open(2)?, open(1)?, open(1)?, open(0)?], shares: Shares::default(), unsent: 0, lost: 0 })
+        Some(Self { lanes: [open()?, open()?, open()?, open()?], shares: Shares::default(), unsent: 0, lost: 0 })
     }
 
     pub(crate) fn queued(&self) -> [usize; LANES] {
@@ -68,7 +70,7 @@ impl Outbox {
         self.unsent += (lost - self.lost) as usize;
         self.lost = lost;
         while self.unsent < 2 * DATAGRAM {
-            let Some((lane, bytes)) = self.write_next(connection, window)? else { break };
+            let Some((lane, bytes)) = self.write_next(connection, window, rate)? else { break };
             self.shares.charge_at_rate(lane, bytes, rate);
             self.unsent += bytes;
         }
@@ -88,13 +90,21 @@ impl Outbox {
     }
 
     /// Writes some bytes of the first lane in turn that can send any. Returns that lane, and their number.
-    fn write_next(&mut self, connection: &mut Connection, window: u64) -> Result<Option<(usize, usize)>, Broken> {
+    fn write_next(
+        &mut self,
+        connection: &mut Connection,
+        window: u64,
+        rate: u64,
+    ) -> Result<Option<(usize, usize)>, Broken> {
         for index in self.shares.order() {
             let lane = &mut self.lanes[index];
             let Some(message) = lane.messages.front_mut() else { continue };
             // The window is shared, so an urgent message gets more of it than the other lanes can use up.
             connection.set_send_window(if index == Lane::Urgent as usize { 2 * window } else { window });
-            let written = match connection.send_stream(lane.stream).write(&message[..message.len().min(DATAGRAM)]) {
+            let mut stream = connection.send_stream(lane.stream);
+            // What QUIC holds of a lesser lane waits until it runs dry, which takes half a minute on a slow radio.
+            stream.set_priority(if rate < SLOW_RATE { 0 } else { PRIORITIES[index] }).map_err(|_| Broken)?;
+            let written = match stream.write(&message[..message.len().min(DATAGRAM)]) {
                 Ok(written) => written,
                 Err(WriteError::Blocked) => continue,
                 Err(_) => return Err(Broken),

@@ -62,11 +62,17 @@ fn a_listener_that_restarts_during_a_handshake_is_found_again() {
     }
 }
 
+/// A run of losses can hold up any one message, so this takes the median.
 #[test]
 fn urgent_messages_that_fill_a_slow_radio_hold_up_another_lane_only_for_seconds() {
-    let mut rig = Rig::connected(Profile { rate: 2000.0, loss: 0.2, ..LORA }, 0);
-    (0..200).for_each(|_| rig.send(0, Lane::Urgent, &[0; 1000]));
-    rig.run(10.0);
-    rig.send(0, Lane::Circuits, &[1; 300]);
-    assert!(rig.until(15.0, |rig| rig.sides[1].inbox.iter().any(|it| it.len() == 300)).is_some());
+    let waits = (0..21).map(|seed| {
+        let mut rig = Rig::connected(Profile { rate: 2000.0, loss: 0.2, ..LORA }, seed);
+        (0..200).for_each(|_| rig.send(0, Lane::Urgent, &[0; 1000]));
+        rig.run(10.0);
+        rig.send(0, Lane::Circuits, &[1; 300]);
+        rig.until(150.0, |rig| rig.sides[1].inbox.iter().any(|it| it.len() == 300)).unwrap_or(f64::INFINITY)
+    });
+    let mut waits = Vec::from_iter(waits);
+    waits.sort_by(f64::total_cmp);
+    assert!(waits[10] < 8.0, "{waits:.0?}");
 }
