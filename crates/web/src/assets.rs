@@ -49,7 +49,11 @@ mod tests {
         let text = ASSETS.get_file(path).and_then(|file| file.contents_utf8());
         let resource = fluent_syntax::parser::parse(text.unwrap_or_else(|| panic!("{path:?} is missing"))).unwrap();
         let name = |entry| if let Entry::<&str>::Message(message) = entry { Some(message.id.name) } else { None };
-        resource.body.into_iter().filter_map(name).collect()
+        let mut names = BTreeSet::new();
+        for name in resource.body.into_iter().filter_map(name) {
+            assert!(names.insert(name), "{path:?} has two texts called {name}");
+        }
+        names
     }
 
     #[test]

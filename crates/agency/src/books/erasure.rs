@@ -54,13 +54,12 @@ impl ErasureKey {
         blake3::keyed_hash(&self.secret, &postcard::to_stdvec(&(purpose, value)).expect("plain data always serialises"))
     }
 
-    /// A number with a name matches only where the number alone does.
     fn hashes(&self, keys: Vec<Key>) -> BTreeSet<i64> {
         let hash = |key: Key| {
             let hash = self.mac("detail", &key);
             i64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
         };
-        keys.into_iter().filter(|key| !matches!(key, Key::Named(..))).map(hash).collect()
+        keys.into_iter().filter(|key| !key.is_named()).map(hash).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::index::{self, COLUMNS, Entry};
 use super::likeness::Likeness;
 use super::statuses::{Decision, Facts, Statuses};
-use super::{Books, Details, Error, Result, heirs, spelling};
+use super::{Books, Details, Error, Result, candidates, heirs, spelling};
 use crate::grants::Fault;
 
 const MOST_FOUND: usize = 50;
@@ -257,15 +257,27 @@ impl Books {
         Ok(statuses)
     }
 
-    pub(super) fn facts(&self) -> Result<Facts> {
+    /// By address. It leaves out those that are in order whatever the others are, and that no other is compared with.
+    fn entries_to_judge(&self) -> Result<BTreeMap<String, Entry>> {
+        let named = "SELECT address FROM decisions UNION ALL SELECT address FROM closings
+                     UNION ALL SELECT heir FROM closings WHERE heir IS NOT NULL UNION ALL SELECT address FROM erased_twins";
         let query = format!(
-            "SELECT {COLUMNS} FROM households WHERE address IN (
-                 SELECT address FROM households WHERE may_be_doubtful UNION ALL SELECT address FROM decisions
-                 UNION ALL SELECT address FROM closings UNION ALL SELECT heir FROM closings
-                 UNION ALL SELECT address FROM erased_twins)"
+            "SELECT {COLUMNS} FROM households WHERE address IN (SELECT address FROM households WHERE may_be_doubtful UNION ALL {named})"
         );
-        let entries = self.list(&query, [], Entry::read)?;
-        let entries = BTreeMap::from_iter(entries.into_iter().map(|it| (it.address.clone(), it)));
+        let marked = self.list(&query, [], Entry::read)?;
+        let named = BTreeSet::from_iter(self.list(named, [], |row| row.get::<_, String>(0))?);
+        let mut entries = BTreeMap::new();
+        for (has_twin, entry) in candidates::have_twins(&marked).into_iter().zip(marked) {
+            let has_own_doubt = entry.is_doubted || entry.details.lost_phone || entry.shared_account.is_some();
+            if has_twin || has_own_doubt || named.contains(&entry.address) {
+                entries.insert(entry.address.clone(), entry);
+            }
+        }
+        Ok(entries)
+    }
+
+    pub(super) fn facts(&self) -> Result<Facts> {
+        let entries = self.entries_to_judge()?;
         let closings = self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?;
         let (closings, mut merged) = (BTreeMap::<String, Option<String>>::from_iter(closings), BTreeSet::new());
         for (account, heir) in &closings {

@@ -27,7 +27,7 @@ pub(super) struct Likeness {
 }
 
 /// Tombstones keep hashes of these in postcard, so a new variant goes at the end, and a change loses those matches.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(super) enum Key {
     IdNumber(String),
     Phone(String),
@@ -150,6 +150,11 @@ impl Likeness {
 }
 
 impl Key {
+    /// Such a key matches only where its number alone does.
+    pub fn is_named(&self) -> bool {
+        matches!(self, Self::Named(..))
+    }
+
     /// Its name over HTTP.
     pub fn doubt(&self) -> &'static str {
         match self {

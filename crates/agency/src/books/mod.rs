@@ -5,7 +5,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `details` | what a kiosk asks of a household |
-//! | `spelling`, `likeness` | how two answers are compared |
+//! | `spelling`, `likeness`, `candidates` | how two answers are compared |
 //! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
 //! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
 //! | `index`, `statuses` | what is derived from those: each account's details, and whether it is paid |
@@ -26,6 +26,7 @@
 mod account_names;
 mod backup;
 mod bank;
+mod candidates;
 mod desk;
 mod details;
 mod earlier_merges;

@@ -26,7 +26,7 @@ export function periodsCard(watch) {
 
 /** @param {Job} job */
 function jobState({ state, percent, failure }) {
-  if (failure) return note("bad", "warning", t("job-failed", { why: failure }));
+  if (failure) return note("bad", "warning", t("export-failed", { why: failure }));
   if (state === "exported") return note("good", "yes", t("job-exported"));
   return [h("progress", { max: 100, value: percent }), h("span.soft", {}, t(`job-${state}`, { percent }))];
 }
