@@ -18,3 +18,22 @@ The options that lost were reasoned about, and not built. A tombstone has a MAC,
 Details that a kiosk later records for an erased key are dropped, also if they are another household's.
 
 ## Measured
+The calls of `bench/console.py`, in seconds. Each size is one run of a dev build, with its folders in memory, on a machine with a load of 40 to 100. Every answer was right.
+
+| Call | 1,000 households | 400,000 |
+|---|---|---|
+| The list of kiosks, with one at most | 0.005 | 0.07 |
+| Asking for the lists | 0.005 | 0.04 |
+| 200 names | 0.009 | 0.006 |
+| The erasures' progress | 0.004 | 0.012 |
+| Erasing one household, with the rewriting of the file | 0.10 | 17 |
+| Erasing 200 | 0.24 | 23 |
+| Reading 250 records, as a page by the uplink is read | 0.10 | 10 |
+| The Households page; one household; a decision | 0.01; 0.01; 0.09 | **4.7; 9.1; 25 to 31** |
+
+The whole benchmark at 400,000 ran out of its 12 minutes while it filled the books. So that column is from the same folder, filled to the end, with only these calls, and with no round or restore before them.
+
+**The statuses are the cost.** Every call that reads the register derives them afresh, and a decision does so about seven times, three of them for [the reports of lost phones](lost-phones-on-the-chain.md).
+The index had marked 113,000 of the first 347,000 invented records as possibly alike, and 4,800 of all are doubtful. Judging all the marked ones took about a minute for the Households page, and six further calls had not ended after five minutes.
+Now the marked records' keys are hashed first, and only those that are like another are judged. That alone gave the 4.7 s. The run at 1,000 is from before it.
+The cure is to keep the statuses between calls, and to judge again only the records that a change touches. It was not tried.
