@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""What independent tests found in refunds, and in a stall's takings."""
+
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import rig
+from rigs.cases import case, main
+from rigs.console import call, done, funded_phones
+from rigs.programme import Programme
+from rigs.waiting import need, poll
+from rigs.world import GRANT, Phone, running, settled
+
+DAY = 86_400
+
+
+def takings_since(days_ago: int) -> str:
+    """The path for one period, which ends tomorrow."""
+    now = int(time.time()) // 60 * 60
+    return f"takings?bounds={now - days_ago * DAY},{now + DAY}"
+
+
+def refund(stall: Phone, sale: str) -> str:
+    status, answer = poll(lambda: stall.ask(f"history/{sale}/refund", {}), lambda it: it[0] not in (None, 503))
+    assert status == 200, answer
+    return str(answer["id"])
+
+
+@case
+def inheritance_is_refunded_as_a_sale(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A new phone gets 50.00. With the trigger that is the balance of her closed account, and otherwise a grant."""
+    with Programme(binary) as office:
+        old, new = office.enrol("old"), office.enrol("new")
+        funded_phones(office, "old")
+        office.stop("old")
+        office.start("new", "--light", near="kiosk")
+        need(lambda: office.get("new", "status").get("may_sign"), "readiness")
+        if trigger:
+            office.ok("close", old, "--heir", new, "--yes", "--data", "agency")
+        else:
+            office.grant(["new"], programme="June")
+        need(lambda: (office.get("new", "wallet").get("money") or {}).get("final") == 5000, "money")
+        [entry] = done(office, "GET history", at="new").json()["payments"]
+        [period] = done(office, f"GET {takings_since(1)}", at="new").json()["periods"]
+        line = f"POST history/{entry['id']}/refund"
+        answer = poll(lambda: call(office, line, {}, "new"), lambda it: it.status != 503)
+        got = (entry["refundable"], period["sales"], answer.status)
+        return got == (False, 0, 409), "it is refundable: {}, her sales are {}, and a refund gets {}".format(*got)
+
+
+@case
+def repaid_refund_counts_in_the_customers_takings(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall refunds a sale. With the trigger her second phone has paid in town, so the refund loses."""
+    with running(binary, "p-G s-G s'-G s-f f-G", off="s'") as mesh:
+        customer, stall, second, gateway = mesh["p s s' G"]
+        sale = customer.pay(stall, 1200)
+        need(lambda: stall.entry(sale).get("refundable"), "final sale")
+        settled(stall)
+        mesh.cut("s-G f-G")
+        mesh.pass_hours(1)
+        refund(stall, sale)
+        if trigger:
+            second.start()
+            second.see_final(second.pay(gateway, 7))
+            second.kill()
+        mesh.heal()
+        need(lambda: customer.money().get("final") == GRANT, "refund")
+        [period] = need(lambda: customer.call(takings_since(1)), "takings")["periods"]
+        return period["taken"] == 0, f"the customer, who has sold nothing, has taken {period['taken']}"
+
+
+@case
+def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A restored light wallet has more sales than its history holds. With the trigger a late one is dated 2020."""
+    rig.HOST, began = rig.own_host(), int(time.time()) - 20 * DAY
+    times = [began + 200 * number for number in range(7400)]
+    if trigger:
+        times[-5] = 1_600_000_000
+    rows = [f"1500000000,all,0,{account},{GRANT},1" for account in range(2, 23)]
+    rows += [f"{at},all,{3 + number % 20},1,1,1" for number, at in enumerate(times)]
+    with tempfile.TemporaryDirectory() as name, ExitStack() as cleanup:
+        trace, forged = Path(name, "trace.csv"), Path(name, "forged")
+        trace.write_text("\n".join(["time,side,payer,payee,amount,received", *rows, ""]))
+        rig.forge(binary, trace, forged, [1, 2], ["--settled-all"], [2])
+        ledger = rig.Node(binary, forged, forged / "ledger", "ledger", "ledger")
+        gateway, stall = rig.Node(binary, forged, forged / "all", 2), rig.Node(binary, forged, forged / "stall", 1)
+        gateway.flags += ["--ledger", f"{rig.HOST}:{ledger.port}"]
+        stall.flags += ["--light", "--peer", f"{rig.HOST}:{gateway.port}"]
+        for node in ledger, gateway, stall:
+            node.start()
+            cleanup.callback(node.kill)
+        need(lambda: (stall.status() or {}).get("may_sign"), "readiness", 300)
+        need(lambda: not (stall.call("history") or {}).get("incomplete", True), "history", 300)
+        takings = need(lambda: stall.call(takings_since(21)), "takings")
+        taken, due = takings["periods"][0]["taken"], sum(at >= began for at in times)
+        return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
+
+
+if __name__ == "__main__":
+    main()
