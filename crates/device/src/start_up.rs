@@ -27,6 +27,8 @@ pub(crate) struct StartUp {
     is_in_crowd: bool,
     /// When a link last came up to such a neighbour, once the starts are known to be staggered.
     last_link_at: Option<Duration>,
+    /// Whether the owner's head query waits at a kiosk.
+    is_asking_kiosk: bool,
 }
 
 impl StartUp {
@@ -62,6 +64,20 @@ impl StartUp {
     /// Whether a neighbour started at about the same time as this device.
     pub fn is_in_crowd(&self) -> bool {
         self.is_in_crowd
+    }
+
+    /// Whether the crowd has started one after another, so that its mesh has been in pieces.
+    pub fn was_staggered(&self) -> bool {
+        self.is_in_crowd && self.last_link_at.is_some()
+    }
+
+    pub fn note_head_query(&mut self, is_asking_kiosk: bool) {
+        self.is_asking_kiosk = is_asking_kiosk;
+    }
+
+    /// Whether the owner waits for her kiosk's stamp, together with such a crowd.
+    pub fn awaits_stamp(&self) -> bool {
+        self.is_asking_kiosk && self.was_staggered()
     }
 
     /// Whether links to such neighbours keep coming.

@@ -11,6 +11,9 @@ use kestrel_wallet::View;
 
 use crate::Device;
 
+/// A wallet with fewer links than this sends few pings, and must soon notice the loss of any link.
+const MANY_LINKS: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Sleep {
     /// How many blocks a full node held after the last flush.
@@ -50,6 +53,14 @@ impl<D: Disk> Device<D> {
     /// Whether its links may rest when nobody uses it. The ledger's never do.
     pub fn may_rest(&self) -> bool {
         self.node.role.has_owner() && self.unsaved() == 0
+    }
+
+    /// Whether its links should rest even while its owner looks at it, unless she pays or is paid. Pings are half of all
+    /// datagrams in a mesh that is starting up or overloaded, and would keep the answers that she waits for off the processor.
+    pub fn should_spare_pings(&self) -> bool {
+        let (clock, start_up) = (&self.cx.clock, &self.cx.start_up);
+        let is_crowded = start_up.is_village_starting(clock) || start_up.awaits_stamp() || clock.is_overloaded();
+        is_crowded && self.node.role.light().is_some() && self.cx.neighbours.len() >= MANY_LINKS
     }
 
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.

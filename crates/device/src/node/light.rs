@@ -345,6 +345,7 @@ impl<D: Disk> Role<D> for Light<D> {
 
     fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
         let was_restored = self.is_caught_up();
+        self.wallet.set_awaiting_stamp(cx.start_up.awaits_stamp());
         self.wallet.ask(&cx.clock, &mut cx.transport, &mut cx.exchange);
         if !was_restored && self.is_caught_up() && cx.failure.is_none() {
             // After a power cut there may be no certified node in reach to restore it again.

@@ -123,6 +123,8 @@ impl<D: Disk> Wallet<D> {
         self.ask_for_head_on_route(node, cx);
         self.count_early_answer(node, cx);
         self.flood_head_query(node, cx);
+        let Some(account) = &self.account else { return };
+        cx.start_up.note_head_query(account.head_queries.shortcut.is_pending() && !account.owner.has_signed());
     }
 
     /// Asks, if her route claims a better node than any that has answered, if her last query has been closed, or if
@@ -135,7 +137,7 @@ impl<D: Disk> Wallet<D> {
         }
         let shortcut = cx.transport.shortcuts.next_hop().and(cx.transport.shortcuts.route());
         let has_kiosk = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
-        if queries.shortcut.review(&cx.clock, has_kiosk, cx.transport.relay.has_head_query()) {
+        if queries.shortcut.review(&cx.clock, &cx.start_up, has_kiosk, cx.transport.relay.has_head_query()) {
             queries.answered_by = Some(Destination::Certified);
         }
         let Some(towards) = cx.transport.router.route().map(|route| route.destination) else { return };

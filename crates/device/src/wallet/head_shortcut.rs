@@ -8,6 +8,8 @@ use std::time::Duration;
 use kestrel_light::Way;
 use kestrel_sync::{Clock, Timer};
 
+use crate::start_up::StartUp;
+
 #[derive(Default, Clone, Copy)]
 pub(crate) enum HeadShortcut {
     #[default]
@@ -23,14 +25,22 @@ pub(crate) enum HeadShortcut {
 impl HeadShortcut {
     /// `is_open` says whether there is a shortcut to a certified node, and `stands` whether her last query does.
     /// Returns whether the answer has been revoked.
-    pub fn review(&mut self, clock: &Clock, is_open: bool, stands: bool) -> bool {
+    ///
+    /// After a staggered start every kiosk is late. If their crowds all left for the gateway, they would keep the stamps off the road.
+    pub fn review(&mut self, clock: &Clock, start_up: &StartUp, is_open: bool, stands: bool) -> bool {
+        let (gap, patience) = if start_up.was_staggered() {
+            (Timer::SettlementStall, Timer::FirstStamp)
+        } else {
+            (Timer::QueryAgain, Timer::LongestQueue)
+        };
         match self {
             Self::Asked { at, open_at } => {
                 if is_open {
                     *open_at = clock.now();
                 }
-                let is_lost = !is_open && clock.expired(Timer::QueryAgain, *open_at);
-                if is_lost || clock.expired(Timer::LongestQueue, *at + clock.overload_delay()) {
+                let is_lost = !is_open && clock.expired(gap, *open_at);
+                let patience = patience.period().max(Timer::LongestQueue.period() + clock.overload_delay());
+                if is_lost || clock.reached(*at + patience) {
                     *self = Self::Left(clock.now());
                 }
                 false
@@ -41,6 +51,11 @@ impl HeadShortcut {
             }
             _ => false,
         }
+    }
+
+    /// Whether she is waiting for the kiosk's answer.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Asked { .. })
     }
 
     /// The way for a query towards the ledger. `is_wanted` says whether she would take the shortcut for her first.

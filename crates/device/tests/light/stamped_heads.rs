@@ -266,3 +266,79 @@ fn three_hundred_wallets_behind_a_narrow_road_can_all_pay_soon_after_a_power_cut
     mesh.within(15, |mesh| crowd.clone().all(|wallet| mesh[wallet].may_sign()));
     assert_eq!((seen.stamped.get(), seen.routed.get()), (300, 0));
 }
+
+const CROWD: std::ops::Range<usize> = WALKER + 1..WALKER + 6;
+
+/// The crowd and then the owner start one after another, each in range of all before it, while the road is cut.
+fn start_staggered(mesh: &mut Mesh, disk: MemoryDisk) {
+    mesh.cut(GATEWAY, ROAD);
+    mesh.wait(30);
+    for wallet in CROWD {
+        mesh.cut_power(wallet);
+        (CROWD.start..wallet).chain([KIOSK]).for_each(|earlier| mesh.join(wallet, earlier));
+        mesh.wait(3);
+    }
+    start_alone(mesh, disk);
+    CROWD.for_each(|wallet| mesh.join(OWNER, wallet));
+    mesh.wait(10);
+}
+
+fn keep_stamps_from_kiosk(_: usize, to: usize, message: Message) -> Option<Message> {
+    if to == KIOSK && matches!(message, Message::Age(_)) { None } else { Some(message) }
+}
+
+#[test]
+fn a_staggered_crowd_stays_with_a_kiosk_whose_stamp_is_late_and_sends_each_idle_watch_once() {
+    let mut mesh = village_with(CROWD.len());
+    for wallet in CROWD.chain([OWNER]) {
+        mesh.join(KIOSK, wallet);
+    }
+    mesh.wait(10);
+    let disk = mesh.backup(OWNER);
+    start_staggered(&mut mesh, disk);
+    let (watches, is_late) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(true)));
+    let (counter, holds_back) = (watches.clone(), is_late.clone());
+    let seen = watch(&mut mesh, move |from, to, message| {
+        if let Message::Light(Light::Query { query, .. }) = &message {
+            counter.update(|count| count + usize::from(from == OWNER && !query.question.is_head_query()));
+        }
+        if holds_back.get() { keep_stamps_from_kiosk(from, to, message) } else { Some(message) }
+    });
+    mesh.join(GATEWAY, ROAD);
+    mesh.wait(38);
+    assert_eq!((seen.routed.get(), watches.get()), (0, 0));
+    is_late.set(false);
+    mesh.within(10, |mesh| CROWD.chain([OWNER]).all(|wallet| mesh[wallet].may_sign() && mesh[wallet].has_compared()));
+    mesh.wait(5);
+    assert_eq!((seen.stamped.get(), seen.routed.get(), watches.get()), (CROWD.len() + 1, 0, 1));
+}
+
+#[test]
+fn an_old_disk_in_a_staggered_crowd_gets_past_a_silent_kiosk_and_does_not_sign_meanwhile() {
+    let mut mesh = village_with(CROWD.len());
+    let (paid, old) = pay_walker(&mut mesh);
+    start_staggered(&mut mesh, old);
+    deliver(&mut mesh, &paid, LEDGER);
+    mesh.cut_off(WALKER);
+    watch(&mut mesh, |from, to, message| match message {
+        Message::Light(Light::Heartbeat(_) | Light::Shortcut(None)) if from == KIOSK => None,
+        _ => keep_blocks_from_kiosk(from, to, keep_stamps_from_kiosk(from, to, message)?),
+    });
+    mesh.join(GATEWAY, ROAD);
+    mesh.within(2, |mesh| !mesh[OWNER].may_sign());
+    mesh.throughout(100, |mesh| !mesh[OWNER].may_sign() || holds(mesh, &paid));
+    assert!(mesh[OWNER].may_sign());
+}
+
+#[test]
+fn a_wallet_with_many_links_spares_its_pings_until_its_village_has_started() {
+    let mut mesh = village_with(CROWD.len());
+    let disk = mesh.backup(OWNER);
+    start_staggered(&mut mesh, disk);
+    assert!(mesh[OWNER].should_spare_pings() && !mesh[KIOSK].should_spare_pings());
+    mesh.within(25, |mesh| !mesh[OWNER].should_spare_pings());
+    mesh[OWNER].note_overload();
+    assert!(mesh[OWNER].should_spare_pings());
+    CROWD.for_each(|wallet| mesh.cut(OWNER, wallet));
+    assert!(!mesh[OWNER].should_spare_pings());
+}

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_light::Message as Light;
+use kestrel_light::{Destination, Message as Light};
 use kestrel_sync::session::Message as Session;
 
 use crate::rig::Mesh;
@@ -71,4 +71,30 @@ fn a_neighbour_that_keeps_restarting_holds_them_back_for_five_minutes_at_most() 
         mesh.wait(10);
     }
     mesh.within(1, |_| counts[0].get() > 0);
+}
+
+/// A line of thirty wallets grows shorter by one link at a time, as relays near the gateway start.
+#[test]
+fn small_gains_in_a_long_route_are_announced_together() {
+    let (mut mesh, last) = (Mesh::new(&format!("LG{}", "l".repeat(30))), 31);
+    mesh.chain(&Vec::from_iter(0..=last));
+    mesh.wait(5);
+    let announcements = Rc::new(Cell::new(0));
+    let counter = announcements.clone();
+    mesh.on_send = Box::new(move |_, to, message, _| {
+        if to == last && matches!(message, Message::Light(Light::Route(_) | Light::Distances(_))) {
+            counter.update(|count| count + 1);
+        }
+    });
+    for relay in 3..8 {
+        mesh.join(1, relay);
+        mesh.wait(5);
+    }
+    assert_eq!(announcements.get(), 0);
+    mesh.within(60, |mesh| mesh.route(last) == Some((Destination::Ledger, last - 5)));
+    mesh.wait(1);
+    assert!(announcements.get() <= 4, "{announcements:?}");
+
+    mesh.join(1, last - 2);
+    mesh.within(1, |mesh| mesh.route(last) == Some((Destination::Ledger, 4)));
 }

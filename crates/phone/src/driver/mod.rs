@@ -195,8 +195,8 @@ pub fn spawn(
     };
     device.await_callers(callers.known_at());
     let driver = Driver {
+        rest: Rest::new(&device, handle.is_in_use.clone()),
         device,
-        rest: Rest::new(handle.is_in_use.clone()),
         callers,
         dates: handle.dates.clone(),
         notice,

@@ -12,37 +12,49 @@ use kestrel_store::Folder;
 const AWAKE_FOR: Duration = Duration::from_secs(60);
 
 pub struct Rest {
-    /// None while the links rest.
-    awake_until: Option<Duration>,
+    /// Until when the start or a client's call keeps the links awake, and until when a payment does.
+    in_use_until: Duration,
+    paying_until: Duration,
+    is_awake: bool,
     payments_seen: u32,
     is_in_use: Arc<AtomicBool>,
 }
 
 impl Rest {
-    pub fn new(is_in_use: Arc<AtomicBool>) -> Self {
-        Self { awake_until: Some(AWAKE_FOR), payments_seen: 0, is_in_use }
+    pub fn new(device: &Device<Folder>, is_in_use: Arc<AtomicBool>) -> Self {
+        let payments_seen = device.payments_seen();
+        Self { in_use_until: AWAKE_FOR, paying_until: Duration::ZERO, is_awake: true, payments_seen, is_in_use }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        self.awake_until
+        if self.is_awake { Some(self.awake_until()) } else { None }
+    }
+
+    fn awake_until(&self) -> Duration {
+        self.in_use_until.max(self.paying_until)
     }
 
     /// Call it before each flush, so that the probes leave with that flush's messages.
     pub fn poll(&mut self, now: Duration, device: &Device<Folder>, links: &Links) {
         let has_call = self.is_in_use.swap(false, Ordering::Relaxed);
+        if device.should_spare_pings() {
+            self.in_use_until = now;
+        } else if has_call {
+            self.in_use_until = now + AWAKE_FOR;
+        }
         let has_payment = device.payments_seen() != self.payments_seen;
         self.payments_seen = device.payments_seen();
-        let is_over = self.awake_until.is_none_or(|until| until <= now);
-        if has_call || has_payment || is_over && !device.may_rest() {
-            if self.awake_until.is_none() {
-                tracing::debug!("the links wake");
-                links.wake();
-            }
-            self.awake_until = Some(now + AWAKE_FOR);
-        } else if is_over && self.awake_until.is_some() {
+        if has_payment || self.awake_until() <= now && !device.may_rest() {
+            self.paying_until = now + AWAKE_FOR;
+        }
+        let should_be_awake = now < self.awake_until();
+        if should_be_awake && !self.is_awake {
+            tracing::debug!("the links wake");
+            links.wake();
+        } else if self.is_awake && !should_be_awake {
             tracing::debug!("the links rest");
             links.rest();
-            self.awake_until = None;
         }
+        self.is_awake = should_be_awake;
     }
 }
