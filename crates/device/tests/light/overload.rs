@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
 use kestrel_lattice::{BlockId, Keyring};
-use kestrel_light::Message as Light;
+use kestrel_light::{Message as Light, Way};
 
 use super::routes::claim_to_be_the_ledger;
 use crate::rig::{LEDGER, Mesh};
@@ -255,4 +255,61 @@ fn an_overloaded_node_gives_its_circuit_longer_to_open() {
     let overloaded = count_behind_silence('F', |mesh| mesh[4].note_overload(), is_join);
     let usual = count_behind_silence('F', |_| {}, is_join);
     assert!(overloaded <= 2 && usual >= 4, "{overloaded} circuits, and usually {usual}");
+}
+
+/// Runs a mesh in which every device is overloaded.
+fn overload_for(mesh: &mut Mesh, devices: usize, seconds: u64, mut holds: impl FnMut(&mut Mesh) -> bool) {
+    for _ in 0..seconds / 5 {
+        (GATEWAY..devices).for_each(|device| mesh[device].note_overload());
+        mesh.wait(5);
+        assert!(holds(mesh));
+    }
+}
+
+/// Each flood crosses every link of a catchment, so a few hundred would keep it overloaded for good.
+#[test]
+fn stalls_far_from_the_ledger_do_not_flood_in_five_minutes_of_overload_but_do_in_the_end() {
+    let (mut mesh, stalls) = (Mesh::new(&format!("LG{}", "l".repeat(20))), 12..22);
+    mesh.chain(&Vec::from_iter(0..stalls.end));
+    mesh.wait(60);
+    let floods = Rc::new(Cell::new(0));
+    let counter = floods.clone();
+    mesh.meddle(move |_, to, message| match &message {
+        Message::Light(Light::FloodedQuery(_)) => {
+            counter.set(counter.get() + 1);
+            vec![message]
+        }
+        _ if to == GATEWAY && matches!(message, Message::Light(Light::Query { .. }) | Message::Expedited(_)) => {
+            Vec::new()
+        }
+        Message::Light(Light::Offer(_)) => Vec::new(),
+        _ => vec![message],
+    });
+    let sends = Vec::from_iter(stalls.clone().map(|stall| (stall, mesh.pay(stall - 1, stall, 5))));
+    overload_for(&mut mesh, stalls.end, 300, |mesh| {
+        floods.get() == 0 && sends.iter().all(|(stall, send)| !mesh.is_claimed(*stall, send))
+    });
+    overload_for(&mut mesh, stalls.end, 750, |_| true);
+    assert!(sends.iter().all(|(stall, send)| mesh.is_claimed(*stall, send)));
+}
+
+#[test]
+fn under_overload_an_idle_watch_stays_with_a_silent_kiosk_and_one_with_a_payment_does_not() {
+    let (mut mesh, kiosk, wallet) = (Mesh::new("LGllGl"), 4, 5);
+    mesh.chain(&[LEDGER, GATEWAY, 2, 3, kiosk, wallet]);
+    mesh.wait(90);
+    let routed = Rc::new(Cell::new(0));
+    let counter = routed.clone();
+    mesh.meddle(move |from, to, message| match &message {
+        Message::Light(Light::Report(..) | Light::Renewal(..)) if to == wallet && counter.get() == 0 => Vec::new(),
+        Message::Light(Light::Query { query, .. }) if from == wallet && query.way == Way::Route => {
+            counter.set(counter.get() + 1);
+            vec![message]
+        }
+        _ => vec![message],
+    });
+    overload_for(&mut mesh, wallet + 1, 450, |_| routed.get() == 0);
+    let send = mesh.pay(wallet, kiosk, 5);
+    overload_for(&mut mesh, wallet + 1, 10, |_| true);
+    assert!(routed.get() > 0 && mesh.is_final(wallet, &send));
 }

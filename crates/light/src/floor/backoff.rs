@@ -5,7 +5,8 @@
 //! then grow only as the square root of `n`.
 //!
 //! In a large mesh, thousands would go before the first flood had reached them. So there the chance of going rises
-//! exponentially through the window, as in the Sift protocol of sensor networks.
+//! exponentially through the window, as in the Sift protocol of sensor networks. If such a mesh is overloaded, every route is
+//! silent and one flood in two seconds would keep it so. The window then outlasts the time for which a query keeps its place.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(super) struct Crowd {
     pub askers: usize,
     /// Whether the mesh has other work that a flood would only prolong.
     pub is_busy: bool,
+    /// Whether that is an overload.
+    pub is_overloaded: bool,
     pub hears_ledger: bool,
     /// The distance to the ledger, or 0. A liar can only lower it.
     pub links: u8,
@@ -56,9 +59,13 @@ impl Backoff {
             excess += crowd.askers.saturating_sub(MANY) * WEIGHT_IN_REACH;
         }
         let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * excess as u32;
-        let is_large_mesh = crowd.links > NEAR && purpose != Purpose::Check;
+        let is_large_mesh = crowd.links > NEAR && (purpose != Purpose::Check || crowd.is_overloaded);
         if is_large_mesh {
             window += TIME_A_LINK * u32::from(crowd.links - NEAR);
+        }
+        // With no heartbeats, an owner waits for her head query only for a bounded time.
+        if is_large_mesh && crowd.is_overloaded && (purpose != Purpose::Head || crowd.hears_ledger) {
+            window += Timer::QueuedQuery.period();
         }
         // The owner cannot sign meanwhile. But in a busy mesh, a cap would make all who wait flood in the end.
         if purpose == Purpose::Head && !crowd.is_busy {

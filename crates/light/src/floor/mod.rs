@@ -243,6 +243,7 @@ impl Floor {
         let crowd = Crowd {
             askers: crowd,
             is_busy: clock.was_overloaded() || self.is_losing_ledger(clock),
+            is_overloaded: clock.was_overloaded(),
             hears_ledger: self.heartbeats.is_live(),
             links: self.distances().ledger.unwrap_or(0),
             was_answered,

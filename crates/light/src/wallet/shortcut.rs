@@ -88,9 +88,12 @@ impl Shortcut {
         self.healed_at.is_none_or(|since| !clock.expired(Timer::LostQuery, since))
     }
 
-    /// The last query there is still unanswered.
-    pub fn note_waiting(&mut self, clock: &Clock) {
-        if !self.may_hold(clock) && clock.expired(Timer::LongestQueue, self.asked_at + clock.overload_delay()) {
+    /// The last query there is still unanswered. If the wallet `is_idle`, it keeps its place under overload. Otherwise every
+    /// wallet of a catchment would move to the gateway.
+    pub fn note_waiting(&mut self, clock: &Clock, is_idle: bool) {
+        let delay =
+            if is_idle && clock.was_overloaded() { Timer::QueuedQuery.period() } else { clock.overload_delay() };
+        if !self.may_hold(clock) && clock.expired(Timer::LongestQueue, self.asked_at + delay) {
             self.avoided_until = clock.now() + Timer::RepeatedDemotion.period();
         }
     }
