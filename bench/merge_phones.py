@@ -8,6 +8,7 @@ the bridge coming up, and null is a miss: not by --limit.
 
 warned_s, proved_s   The far node knows of every fork, and then rejects the last lost send of each.
 agree_s              It counts the checkpoints that the ledger had at the start, and the gateway holds side b's sends.
+singles_s            It also has singly each checkpoint that came in a roll-up. The run does not wait for that.
 final_s              Side b's sends are final at the far node. Both figures ask about a sample and the last sends.
 phones               [p50, p90, p99, last] of when a cheated wallet shows the cheat as flagged and all its payments as
                      lost, and of when a wallet shows all its earlier payments as final.
@@ -50,7 +51,7 @@ from merge_valleys import Valleys
 
 PHONES = 3_000
 PEAK_A_PHONE, LEAST_RATE = 3.9 / 6_667, 0.5  # sales a second
-CHEAT_EVERY_S, JOIN_RATE, REST_S, LAST_SALES_S = 10, 50, 15, 30
+CHEAT_EVERY_S, JOIN_RATE, REST_S, LAST_SALES_S, FILL_S = 10, 50, 15, 30, 600
 
 
 @dataclass
@@ -202,6 +203,12 @@ class Run:
             await asyncio.sleep(0.2)
         return now()
 
+    async def await_singles(self, meter: Meter, number: int) -> float:
+        await self.await_checkpoint(meter, number)
+        while meter.statuses["far"].get("missing_checkpoints", 0):
+            await asyncio.sleep(0.2)
+        return now()
+
     async def reach(self, name: str, waiting: Coroutine) -> None:
         self.reached[name] = round(await waiting - self.began, 1)
         say(name, self.reached[name])
@@ -235,6 +242,7 @@ class Run:
         if not self.args.agree_only:
             goals["final_at_gateway_s"] = self.await_all(mesh.gateway, probes["b"], lambda it: it["final"])
             goals["final_s"] = self.await_all(mesh.far, probes["b"], lambda it: it["final"])
+        self.spawn(self.reach("singles_s", self.await_singles(meter, checkpoint)))
         await asyncio.wait([self.spawn(self.reach(*goal)) for goal in goals.items()], timeout=self.args.limit)
         for task in trade:
             task.cancel()
@@ -247,8 +255,16 @@ class Run:
         ended = now()
         while now() < ended + LAST_SALES_S and any(self.sale_wait(it, is_final) is None for it in self.honest_sales()):
             await asyncio.sleep(1)
-        self.reached = {name: self.reached.get(name, math.inf) for name in goals}
+        self.reached = dict.fromkeys(goals, math.inf) | self.reached
         return meter
+
+    async def fill_gaps(self) -> None:
+        """A dump needs every single checkpoint. Nothing is timed any more, so the rest come on wide links."""
+        if (await self.mesh.far.call("status"))[1].get("missing_checkpoints"):
+            self.mesh.set_rates(50)
+            self.mesh.switch([self.mesh.bridge], True)
+        while (await self.mesh.far.call("status"))[1].get("missing_checkpoints"):
+            await asyncio.sleep(1)
 
     def honest_sales(self) -> list[Sale]:
         return [sale for sale in self.sales if sale.kind in ("merging", "healthy")]
@@ -353,6 +369,7 @@ class Run:
         figures |= {"cores": len(os.sched_getaffinity(0)), "not_joined": not_joined} | self.figures(meter)
         say("before the checks:", json.dumps(figures))
         rule.require(all(node.process and node.process.poll() is None for node in mesh.nodes), "a node died")
+        await asyncio.wait_for(self.fill_gaps(), FILL_S)
         await asyncio.gather(*(node.stop() for node in mesh.full))
         mesh.end()
         return figures | self.check()

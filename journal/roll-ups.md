@@ -1,45 +1,76 @@
-# Roll-ups of checkpoints: measured, and not built
+# Roll-ups of checkpoints
 
 ## The problem
-When one of two valleys had a gateway, the other must count 259,000 checkpoints, and so must learn the second in which each payment was anchored. The two then agree in 573 s, against an aim of 410.
-A *roll-up* would be one signed statement that anchors what a range of checkpoints does. A prototype with one for three days took an earlier version from 521 s to 400 s.
+When one of two valleys had a gateway, the other had to count 259,000 checkpoints, and so had to learn the second in which each payment was anchored. The two then agreed in 563 s, against an aim of 410.
+A *roll-up* is one signed statement that anchors what a range of checkpoints does. [bundles.md](../docs/bundles.md#roll-ups) says how it works.
 
-## What one would save now
-We rounded the times of the anchored side down to the minute. That leaves every block's minute as it was, and makes `forge` sign 4,320 checkpoints. A block's anchor then costs almost nothing, as it would under a roll-up of any length.
-Both rows are `halves` at full size with no phones, one run each on a virtual machine, with different seeds of losses. The first had a live ledger, and the second had none. The second ended with equal digests, and its dump was not checked.
+## Options
+We first emulated roll-ups by rounding the anchored side's times down to the minute. The bundle fell from 8,971 KB to 7,569 KB, and the time from 573 s to 461 s.
 
-| Measured | The anchored valley's bundle | Time to agree |
-|---|---|---|
-| A checkpoint each second | 8,971 KB | 573 s |
-| A checkpoint each minute | 7,569 KB | 461 s |
-
-So roll-ups would gain about 110 s, and **would still miss 410 s**: that bundle alone fills the link for 411 s. The tags have added about 0.7 MB since the prototype.
-They would not make the returning valley final any sooner, since [the uplink needs 725 s](uploading-gateway.md#the-floor). Named winners already prove the flips.
-What they would gain is two minutes in which the far node could itself give finality for the first slices, and judge money from the other valley.
-
-## Simpler designs
 | Option | Time to agree | Why not |
 |---|---|---|
 | Code minutes and anchors better | No gain | They take 15.4 bits a payment. The seconds of 9.5 payments in three days have about 16 bits each, less what the daily rhythm gives away (calculated). |
 | The ledger signs a checkpoint every 5 s | 30 s less (calculated) | Every payment would wait 2 s longer for finality, on every day. |
 | The blocks go first under their owners' signatures, and the checkpoints follow | No gain | A gateway gets other catchments' blocks by the feed, without those signatures. |
-| The ledger's signature on the heads only proves the blocks, which stay provisional until the checkpoints have followed | About 20 s more (calculated) | With named winners, verdicts would be exact after about 450 s. But no checkpoint counts any sooner, a new kind of proof must be stored and passed on, and a forced send's amount is still unknown. |
-| The state root stands for the roll-up | As a roll-up | It saves the signing, which is the small part. A reader could check it only after it had anchored the blocks. |
-| Two slices by age, so that most checkpoints are counted while the last tenth arrives | 15 s less (calculated) | [Each further slice costs about 0.4 MB](anchored-valley.md), which takes back most of the 35 s. |
-| **A roll-up that counts** | **About 110 s less** | It is the only one that takes the bytes off the path. |
+| The ledger's signature on the heads only proves the blocks, which stay provisional until the checkpoints have followed | About 20 s more (calculated) | No checkpoint counts any sooner. |
+| The state root stands for the roll-up | As a roll-up | A reader could check it only after it had anchored the blocks. |
+| Two slices by age | 15 s less (calculated) | [Each further slice costs about 0.4 MB](anchored-valley.md). |
+| The roll-up anchors early, and the count of checkpoints stays where it was, as in a change of key | Not measured | No reader of single checkpoints would change. But no new checkpoint could count until all the old ones had come, so the two nodes would not agree. |
+| One bundle, with the single checkpoints as its last part | As a roll-up | The reader would unpack it twice, the second time beside a larger lattice: about 600 MB (calculated). A lost link would leave no way to get that part. |
+| The node keeps the roll-up for good | As a roll-up | It could never again serve the ledger or the agency, and every new key would make it fetch all history. |
+| **A roll-up that counts, and single checkpoints that follow** | **Chosen** | |
 
-## Why it was not built
-A node that counts a roll-up knows the number of its last checkpoint without holding the ones before it. The code assumes the opposite: 129 lines in 54 files read single checkpoints.
-That did not fit into the time, beside the named winners that were changing the same files, and a mistake there gives a wrong answer. No code was written, so there is none to recover.
+## Decisions
+- **The ledger breaks at what depends on order, and finds that from its lattice.** The design named forced sends, closings and handovers. There are two more: money that a lien keeps back is listed by checkpoint,
+  and an `open` is beyond its registrar's quota or not by the order of anchoring. Any `unfunded` send counts as forced, which is simpler than telling them apart.
+- **Whole steps of 64.** Those checkpoints always have their signatures, so the single ones can be passed on as soon as one gap is filled. A step that is left out costs about 400 bytes (calculated).
+- **No file of roll-ups.** The same history gives the same roll-ups, so the ledger reads its checkpoints again after each start, in slices and only once a gateway asks. That grows with the history.
+- **Only gateways get them.** Every full node would fetch up to 80 KB from each neighbour after a power cut. The price is that another bridge of the same valley packs other bytes, so two such links do not share one bundle.
+- **A counted roll-up is an item in the log's list of checkpoints,** so it is durable, replayed and archived in order with them. Once its gap is filled, the lattice is as if it had never come.
+- **No dump has a roll-up,** so `bench/rule.py` is unchanged, and checks the verdicts that a roll-up gave against the single checkpoints.
+- **A new ledger key voids them all,** even those whose gaps are filled. A reader cannot see that a thief's roll-up spanned a forced send, since the send is then applied. Only the state root shows that.
 
-## How to build it
-Each step can land alone, and nobody counts a roll-up before the fourth.
+## Measured
+`bench/merge_phones.py --phones 0` on `halves` at full size (trace seed 771204), with a live ledger and a development build, on a machine of 32 cores with a load of 50 to 80.
+The row without roll-ups is [the earlier run](merge-with-phones.md#with-named-winners-an-uploading-gateway-and-the-ration) of a release build on a quiet machine, with another trace. Nothing was run in turn with it.
 
-1. **The type,** in `lattice`: the number and hash at both ends, the heads, and a signature under a domain of its own. Extend `plain.rs` and `bench/rule.py` first.
-2. **Signing.** The ledger signs one for each hour of committed checkpoints. It ends one before every forced send, closing, handover and repeat, which travel singly.
-   A node that holds the single checkpoints computes the heads itself, so the feed carries only the range and the signature. Test that anchoring both ways gives one state root, with late receives and liens.
-3. **Single checkpoints for blocks that are held.** `bundle/anchors.rs` codes them in 6 bits a payment, but only beside the bodies. A list of bare heads takes about 2.5 bytes for each of 3.8 million, so it needs a form that reads the minutes from the lattice.
-4. **Counting.** `Checkpoints::counted` maps every number to a place in the store, so a range can repeat one place. `try_to_anchor` takes the heads as they are. A reader whose last checkpoint is inside the range must skip the heads that it has anchored.
-   For the numbers that it skips, it must do what `count_next_checkpoint` does about named winners (`rule/named.rs`). A checkpoint whose hash differs from a roll-up's end is an equivocation. A handover with a milestone inside a range voids the whole range.
-5. **Readers of single checkpoints** must wait, or say that they do not know: `last_anchor`, `heads_anchored_by`, the feed's `Past`, `PostingHistory`, the archive, the guard, exports and the audit. A gateway that holds only a roll-up cannot refill a ledger.
-6. **The simulation** needs roll-ups in any order with single checkpoints, across kills, an equivocation and a new key. The planted bug should be a roll-up that spans a forced send.
+| Seconds from the bridge coming up | Bundle | Flips proved | Time to agree | All single checkpoints | Far node's heap |
+|---|---|---|---|---|---|
+| Without roll-ups | 8,971 KB | 25 | 563 | 563 | 498 MB |
+| Seed 51877, sharing all cores | 7,308 KB | 28 | 503 | Not by 900: 48 of 63 gaps filled | 466 MB |
+| Seed 90412, on 12 cores ahead of the other work | 7,309 KB | 28 | **476** | Stopped at 580, with 22 filled | Not recorded |
+
+A gap's checkpoints take about 32 KB, so 2.0 MB follow where 1.66 MB were saved. They share the bridge with the finality of the returning valley, whose blocks the ledger is then anchoring.
+One gap took 2.8 s on a free link, and about 8 s beside that traffic.
+
+### The floor, and where the time goes
+The bundle needs 397 s at the 18.4 KB/s that the link leaves for pieces, and reconciliation 8 s. **So the floor is 405 s** (calculated), and the aim of 410 s is out of reach.
+The aim is then 1.1 times the floor, or 446 s. **476 s misses that:** it is 1.18 times.
+
+| Phase of the run with seed 90412 | Limit | Measured | What the nodes do |
+|---|---|---|---|
+| Until the first piece | 8 | 30 | They reconcile for 10 s. The gateway then packs, while the link carries only 170 KB of fork points, heads and names. |
+| Until the last byte | 397 | 400 | The link is full, with 180 KB of standings among the pieces. |
+| Decoding and checking | 0 | about 12 | The far node computes, mostly in a job, and the link is idle. |
+| Inserting 3.8 million blocks | 0 | about 13 | It computes on one thread. |
+| Counting 63 roll-ups | 0 | about 21 | The same. |
+
+There is one node at each end, so there is no tail. **What stands in the way is 46 s of one thread after the last byte, and 20 s of packing before the first.**
+A profile of the far node alone has 89% of its samples on the device's thread, and a quarter of all in reading the log's records out of order.
+Neither of these has been built or measured:
+- Count consecutive roll-ups as one. That visits 200,000 accounts once each, in the order of insertion, in place of about three million visits. It would need slices of its own, or the node would stall for seconds.
+- Let a valley in reach of the ledger date its sends by the day. A minute costs 9.4 bits, and the hour that a roll-up needs about 4, so that would save about 1.2 MB (calculated). It changes what a history shows.
+
+## Tests
+- **Any order.** `lattice/tests/rule/roll_ups.rs` spreads a random fork graph over some hundreds of checkpoints, and shuffles blocks, single checkpoints, roll-ups and named winners, with restarts.
+  It found two mistakes. A roll-up that waited for a block held up the single checkpoints that could have counted. And an account's last head was taken to be the last that arrived, which raised a false alarm.
+- **The simulation** has seeds of its own, in which two full nodes miss 280 checkpoints. In 424 of them nodes stored 1,283 roll-ups, across 45 equivocations, and none failed.
+  Its first version had the gateway's owner pay, and reached no roll-up: the ledger's steps take up to 1.5 s there, and the feed brings up to 256 checkpoints by itself.
+
+| Planted bug | Result |
+|---|---|
+| A roll-up spans a forced send | Caught by the second seed: a send is `unfunded` on one node and `applied` on another |
+| A roll-up outlives its ledger key | Caught by the fourth: the gap is never filled |
+| A state root inside a gap is checked | Not caught in 30 seeds, since a newer root is nearly always held. It is not on the list, and `device/tests/roots.rs` has a directed test. |
+
+No test has a roll-up with light wallets at scale, or a ledger that is refilled by a gateway with a gap.

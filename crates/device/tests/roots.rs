@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_device::{FullNeighbour, Roots};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Checkpoint, Domain, Handover, Hash, SecretKey, Successor};
+use kestrel_lattice::{Checkpoint, Domain, Handover, Hash, RollUpSigner, SecretKey, Successor};
 use kestrel_proof::{Base, Prover, State, StateRoot};
 use kestrel_store::{Disk, MemoryDisk};
 use kestrel_sync::{Clock, Peer};
@@ -228,4 +228,23 @@ fn a_thief_s_root_raises_no_alarm_once_the_key_is_replaced() {
     node.town.fixture.ledger = key;
     node.receive(node.any_root(3));
     assert_eq!((node.run(None), node.roots.false_root()), (None, Some(3)), "the new key's roots are still checked");
+}
+
+#[test]
+fn a_root_inside_a_gap_is_not_checked_and_the_one_at_its_end_is() {
+    let mut ledger = Node::new();
+    let roots = Vec::from_iter((2..=64).map(|_| ledger.count()));
+    let (source, key) = (&ledger.town.lattice, &ledger.town.fixture.ledger);
+    let roll_up = RollUpSigner::new(64).advance(source, key, usize::MAX)[0];
+    let mut heads = Vec::from_iter(source.last_heads(1..=64).into_iter().map(|at| source.id(at)));
+    heads.sort();
+
+    let mut node = Node::new();
+    source.refs(0..source.len()).for_each(|at| _ = node.town.lattice.insert(&source.id(at), &source.block(at), None));
+    node.town.lattice.insert_roll_up(&roll_up, &heads);
+    node.town.lattice.update();
+    node.receive(roots[30]);
+    assert_eq!((node.run(None), node.roots.false_root()), (None, None));
+    node.receive(roots[62]);
+    assert_eq!((node.run(None), node.roots.false_root()), (Some(64), None));
 }

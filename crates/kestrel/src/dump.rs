@@ -65,6 +65,12 @@ fn copy(from: &Lattice<impl BlockStore>, to: &mut Lattice<MemoryStore>) {
 }
 
 fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
+    let missing = lattice.missing_checkpoints();
+    if missing > 0 {
+        bail!(
+            "this node has yet to fetch {missing} checkpoints that it has counted, so run it beside a peer that has them"
+        );
+    }
     let anchors = anchors(lattice);
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.store().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();

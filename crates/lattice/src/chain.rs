@@ -70,7 +70,7 @@ impl Chain {
     }
 
     /// The same for one that is held.
-    pub fn add_resolved(&mut self, ResolvedCheckpoint { checkpoint, hash, held }: &ResolvedCheckpoint) {
+    pub fn add_resolved(&mut self, ResolvedCheckpoint { checkpoint, hash, held, .. }: &ResolvedCheckpoint) {
         self.add_with_heads(checkpoint, *hash, checkpoint.heads.len() + held.len());
     }
 

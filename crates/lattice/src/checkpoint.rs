@@ -27,6 +27,22 @@ impl Checkpoint {
         Self { signature: ledger.sign(Domain::Checkpoint, &unsigned.hash(network)), ..unsigned }
     }
 
+    /// What a store gives as the checkpoint at a place that has a [`crate::RollUp`]: its heads, and the number 0.
+    pub fn for_roll_up(heads: &[BlockId]) -> Self {
+        Self {
+            number: 0,
+            prev: Hash::default(),
+            heads: heads.to_vec(),
+            signature: Signature::default(),
+            handover: None,
+        }
+    }
+
+    /// Whether it is one of [`Checkpoint::for_roll_up`].
+    pub fn is_roll_up(&self) -> bool {
+        self.number == 0
+    }
+
     /// Covers everything but the signature, and the handover, which has a signature of its own.
     pub fn hash(&self, network: &Network) -> Hash {
         let mut hasher = network.hasher(b'c');

@@ -25,6 +25,7 @@ pub mod plain;
 mod posting;
 mod ref_ranges;
 mod registrar;
+mod roll_up;
 mod rule;
 mod run;
 mod store;
@@ -46,10 +47,11 @@ pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use ref_ranges::RefRanges;
 pub use registrar::{Certificate, KioskTerms};
+pub use roll_up::RollUp;
 pub use rule::{
     BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, Forcing, HeadKey,
     Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint,
-    Unclosable, Verdict, Winners, second_receive_among,
+    RollUpSigner, Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

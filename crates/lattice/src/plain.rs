@@ -43,8 +43,17 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
             .collect(),
     };
     let blocks = held().map(|at| lattice.block(at)).map(|block| (lattice.network().id(&block), block)).collect();
-    let checkpoints: Vec<_> = (1..).map_while(|number| lattice.checkpoints_numbered(number).next()).collect();
+    let checkpoints: Vec<_> = (1..).map_while(|number| checkpoint_or_gap(lattice, number)).collect();
     (said, decide(&blocks, &checkpoints, &Vec::from_iter(lattice.enforced_winners())))
+}
+
+/// A roll-up anchors as one checkpoint would. The other numbers of its gap anchor nothing.
+fn checkpoint_or_gap<S: BlockStore>(lattice: &Lattice<S>, number: u64) -> Option<Checkpoint> {
+    if !lattice.is_in_gap(number) {
+        return lattice.checkpoints_numbered(number).next();
+    }
+    let heads = lattice.heads_anchored_by(number).into_iter().map(|at| lattice.id(at));
+    Some(Checkpoint { number, ..Checkpoint::for_roll_up(&Vec::from_iter(heads)) })
 }
 
 /// One account, as its winners take effect.

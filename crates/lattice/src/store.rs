@@ -1,8 +1,10 @@
 //! Where the lattice keeps what never changes, so that only verdicts and chains need memory.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Aggregate, Amount, Block, Checkpoint, Hash, StoredProof, StoredWinners};
+use crate::{Address, Aggregate, Amount, Block, BlockId, Checkpoint, Hash, RollUp, StoredProof, StoredWinners};
 
 /// A block, numbered in order of arrival. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub trait BlockStore {
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
     /// Adds a checkpoint. `heads` is where its heads are, if all are held.
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>);
+    /// Adds a roll-up, which is numbered among the checkpoints and reads as [`Checkpoint::for_roll_up`]. `held` is where its heads are, if all are held.
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], held: Option<&[Ref]>);
     /// Adds an aggregate, and returns its number.
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32;
 
@@ -140,6 +144,8 @@ pub trait BlockStore {
     fn aggregate(&self, index: u32) -> Aggregate;
     /// Reads a checkpoint.
     fn checkpoint(&self, index: u32) -> Checkpoint;
+    /// Reads the roll-up at a place whose checkpoint [is one](Checkpoint::is_roll_up).
+    fn roll_up(&self, index: u32) -> RollUp;
     /// How many blocks had been pushed before that checkpoint was.
     fn blocks_before(&self, checkpoint: u32) -> u32;
     /// Reads a checkpoint without those of its heads whose places the store knows, and gives these places. That
@@ -176,6 +182,7 @@ pub struct MemoryStore {
     addresses: Vec<Address>,
     blocks: Vec<(Record, Option<Box<Block>>, Option<StoredProof>)>,
     checkpoints: Vec<(Checkpoint, u32)>,
+    roll_ups: BTreeMap<u32, RollUp>,
     aggregates: Vec<Aggregate>,
     /// What [`BlockStore::archived`] says.
     pub archived: u32,
@@ -196,6 +203,11 @@ impl BlockStore for MemoryStore {
 
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, _: Option<&[Ref]>) {
         self.checkpoints.push((checkpoint.clone(), self.blocks()));
+    }
+
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], _: Option<&[Ref]>) {
+        self.roll_ups.insert(self.checkpoints(), *roll_up);
+        self.push_checkpoint(&Checkpoint::for_roll_up(heads), None);
     }
 
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {
@@ -237,6 +249,10 @@ impl BlockStore for MemoryStore {
 
     fn checkpoint(&self, index: u32) -> Checkpoint {
         self.checkpoints[index as usize].0.clone()
+    }
+
+    fn roll_up(&self, index: u32) -> RollUp {
+        self.roll_ups[&index]
     }
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {

@@ -41,7 +41,7 @@ pub struct Change {
 }
 
 impl<'a, S: BlockStore> HandoverPlan<'a, S> {
-    /// Plans for at least one side. `merged` holds the blocks of them all, and no checkpoint.
+    /// Plans for at least one side, of which none has a gap. `merged` holds the blocks of them all, and no checkpoint.
     ///
     /// A checkpoint that an earlier handover has voided may be a thief's, so it is repeated only `with_void`.
     pub fn new(sides: &'a [Lattice<S>], merged: &Lattice<impl BlockStore>, with_void: bool) -> Self {
@@ -54,6 +54,7 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         let stored =
             |(side, lattice): (usize, &'a Lattice<S>)| (0..lattice.store().checkpoints()).map(move |at| (side, at));
         let mut rest: Vec<(usize, u32)> = sides.iter().enumerate().flat_map(stored).collect();
+        rest.retain(|(side, at)| !sides[*side].store().checkpoint_by_refs(*at).0.is_roll_up());
         rest.sort_by_cached_key(|(side, at)| sides[*side].store().checkpoint(*at).number);
         let chains = sides.iter().enumerate().flat_map(|(side, it)| counted(it).into_iter().map(move |at| (side, at)));
         let standing: Vec<BTreeSet<u32>> = sides.iter().map(|side| side.checkpoints_after(0).collect()).collect();

@@ -4,7 +4,7 @@
 //! aggregate signatures are each numbered from 0, through all segments, and blocks name each other by those numbers. A
 //! segment's header ties it to the network and to the segment before, so a missing or foreign file is noticed.
 
-use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref};
+use kestrel_lattice::{BlockId, Checkpoint, Network, PublicKey, Ref};
 use serde::{Deserialize, Serialize};
 
 /// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
@@ -96,7 +96,7 @@ impl Header {
 }
 
 /// A checkpoint as it is stored. At a checkpoint a second nearly every block is a head, and an id takes 68 bytes, so
-/// heads that are held go by their numbers.
+/// heads that are held go by their numbers. If it has the number 0, it has the heads of a roll-up, which follows it.
 #[derive(Serialize, Deserialize)]
 pub struct StoredCheckpoint {
     /// It has no heads if they are in `gaps`.
@@ -116,6 +116,13 @@ impl StoredCheckpoint {
         gaps.sort_unstable();
         (1..gaps.len()).rev().for_each(|index| gaps[index] -= gaps[index - 1]);
         Self { checkpoint: Checkpoint { heads: Vec::new(), ..checkpoint.clone() }, gaps }
+    }
+
+    /// What goes before a roll-up with these heads.
+    pub fn for_roll_up(heads: &[BlockId], held: Option<&[Ref]>) -> Self {
+        let mut stored = Self::new(&Checkpoint { number: 1, ..Checkpoint::for_roll_up(heads) }, held);
+        stored.checkpoint.number = 0;
+        stored
     }
 
     /// The heads that go by their numbers.

@@ -36,6 +36,8 @@ pub struct Config {
     pub blocks_a_slicing_byte: u64,
     /// How many heads go under one aggregate signature, or twice as many in a large bundle (`journal/signatures.md`).
     pub aggregate_heads: usize,
+    /// The ledger ends a roll-up at each multiple of this checkpoint, which is itself a multiple of 64 (`journal/roll-ups.md`).
+    pub roll_up_checkpoints: u64,
     /// A segment of the log is closed, and then compacted, once it has this many blocks. The default is eight hours
     /// of the target load: less would write too much, and more would start too slowly (`journal/archive.md`).
     pub segment_blocks: u32,
@@ -83,6 +85,7 @@ impl Config {
         bundle_slice_blocks: 1_000_000,
         blocks_a_slicing_byte: 8,
         aggregate_heads: 64,
+        roll_up_checkpoints: kestrel_lattice::RollUp::MOST_CHECKPOINTS,
         segment_blocks: 4_000_000 / 3,
         snapshot_blocks: 4_000_000 / 3,
         recent_blocks: 8_000_000,
@@ -103,6 +106,11 @@ impl Config {
     pub const fn with_segments_of(self, blocks: u32) -> Self {
         Self { segment_blocks: blocks, snapshot_blocks: blocks, recent_blocks: 0, ..self }
     }
+}
+
+/// Whether the full node with this address counts roll-ups. The ledger and the agency read every checkpoint, and so wait for them singly.
+pub fn takes_roll_ups(network: &Network, address: &Address) -> bool {
+    !Role::of(network, address).anchors() && *address != network.agency_address()
 }
 
 /// What a node spends its links on. Its peers know this from its key, and go along with it.

@@ -21,7 +21,7 @@ mod timer;
 pub mod transfer;
 
 pub use budget::Budgets;
-pub use config::{Config, Role};
+pub use config::{Config, Role, takes_roll_ups};
 pub use kestrel_lattice::{BadRun, Run, VerifiedRun};
 pub use meter::Meter;
 pub use missing_set::MissingSet;

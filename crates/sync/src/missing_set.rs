@@ -1,8 +1,9 @@
 //! What set reconciliation finds out, and what a bundle is packed from.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref, RollUp};
 
 /// What a peer is missing of the blocks that were held here at some mark.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -29,9 +30,21 @@ pub struct MissingSet {
     pub most_checkpoints: Option<usize>,
     /// The peer may hold any rival and any other account, so what it holds is named by whole hashes and long prefixes.
     pub has_long_names: bool,
+    /// Set if the peer takes roll-ups. It is then sent these in the place of their checkpoints, and those of our own gaps.
+    pub roll_ups: Option<Arc<[RollUp]>>,
 }
 
 impl MissingSet {
+    /// Where in the store the checkpoints and roll-ups are that the peer is missing, of those that were held at the mark.
+    pub(crate) fn checkpoints<'a>(&self, lattice: &'a Lattice<impl BlockStore>) -> impl Iterator<Item = u32> + 'a {
+        let later = match self.roll_ups {
+            Some(_) => lattice.checkpoints_and_roll_ups_after(self.checkpoint),
+            None => Box::new(lattice.provable_checkpoints_after(self.checkpoint)),
+        };
+        let mark = self.mark;
+        later.filter(move |index| lattice.store().blocks_before(*index) <= mark)
+    }
+
     /// Defers each losing branch whose rival the peer is missing too, unless the ledger has decided between them.
     ///
     /// The ledger anchors a large bundle as it goes in, so it would make final whichever half of a fork came first. It gets

@@ -180,6 +180,26 @@ impl World {
         }
     }
 
+    /// The first cheat makes so many honest payments of a cent, and shows them to the ledger.
+    pub fn pay_cents(&mut self, count: usize) {
+        let ((mut head, _), payee) = (self.winning_head(0), self.cheats[self.plan.cheats].address);
+        for _ in 0..count {
+            head = self.sign(&head, send(payee, 1, 0));
+        }
+        self.show(head, self.plan.wallets, Duration::ZERO);
+    }
+
+    /// One accomplice pays another. The ledger is shown what that one buys, and its money only a moment after a short deadline has forced it.
+    pub fn force_send_whose_money_follows(&mut self) {
+        let (payer, payee, stall) = (self.plan.cheats, self.plan.cheats + 1, self.wallet(1));
+        let (head, _) = self.winning_head(payer);
+        let source = self.sign(&head, send(self.cheats[payee].address, 50, 0));
+        self.claim(payee, source);
+        let (purchase, ledger) = (self.spend_all(payee, stall), self.plan.wallets);
+        self.show(purchase, ledger, Duration::ZERO);
+        self.show(source, ledger, Duration::from_secs(2));
+    }
+
     /// A purchase waits for a source. That is shown only when most of the deadline has passed, and then waits itself.
     fn reveal_upstream_late(&mut self, Cast { cheat, accomplice, stall }: Cast) {
         let invented = BlockId { account: Address(self.random.bytes()), ..self.invented_id() };

@@ -16,6 +16,8 @@ macro_rules! kinds {
 
 kinds! {
     Message: "messages sent",
+    RolledUp: "roll-ups that a node stored",
+    NewKeyAfterRollUp: "new ledger keys while a node had a gap, or soon after",
     Dropped: "messages lost",
     Retransmitted: "losses that held up a reliable lane",
     Duplicated: "messages repeated",
@@ -232,7 +234,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 33] = [
+const RARE: [Event; 35] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -268,6 +270,9 @@ const RARE: [Event; 33] = [
     // Only the seeds of `tests/days.rs` have these.
     Event::DatedByDay,
     Event::Batched,
+    // Only the seeds of `tests/roll_ups.rs` have these.
+    Event::RolledUp,
+    Event::NewKeyAfterRollUp,
     // Only those of `scenes.rs` have this.
     Event::LeftAfterAnswer,
 ];

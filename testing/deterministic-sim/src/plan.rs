@@ -16,6 +16,8 @@ pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
 pub const AGENCY_SEEDS: std::ops::Range<u64> = 1 << 61..1 << 62;
 /// In these, most wallets keep a guard, and more come back on an empty or old disk.
 pub const GUARD_SEEDS: std::ops::Range<u64> = 1 << 57..1 << 58;
+/// In these, two full nodes are away for some hundreds of checkpoints, and catch up by roll-ups.
+pub const ROLL_UP_SEEDS: std::ops::Range<u64> = 1 << 56..1 << 57;
 /// In these, wallets soon offer the day and so claim in batches, and small bundles go in slices.
 const BATCH_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// These have more payments too, since few of a usual seed's reach a payee who is cut off.
@@ -91,6 +93,7 @@ pub struct Plan {
     /// A certified node that confirms every provisional payment, and calls old ones unclaimed. It is honest in all else.
     pub certified_liar: Option<usize>,
     pub scene: Option<Scene>,
+    pub has_roll_ups: bool,
     /// The full wallet that has the agency's key.
     pub agency_node: Option<usize>,
     /// The wallets that keep a guard.
@@ -103,7 +106,8 @@ impl Plan {
     pub fn of(seed: u64) -> (Self, Random) {
         let mut random = Random::new(seed);
         let (mut plan, scene) = (Self::draw(&mut random), Scene::of(seed));
-        while scene.is_some_and(|scene| !scene.suits(&plan)) {
+        while scene.is_some_and(|scene| !scene.suits(&plan)) || ROLL_UP_SEEDS.contains(&seed) && !plan.suits_roll_ups()
+        {
             plan = Self::draw(&mut random);
         }
         // These have a source of their own, so that adding one leaves the other seeds as they were.
@@ -153,6 +157,9 @@ impl Plan {
         if BUSY_SEEDS.contains(&seed) {
             plan.bursts += 30;
             plan.fault_phase += Duration::from_secs(15);
+        }
+        if ROLL_UP_SEEDS.contains(&seed) {
+            plan.adapt_to_roll_ups();
         }
         if let Some(scene) = scene {
             scene.adapt(&mut plan);
@@ -244,6 +251,7 @@ impl Plan {
             closings: 0,
             certified_liar: None,
             scene: None,
+            has_roll_ups: false,
             agency_node: None,
             guarded: Vec::new(),
             edges: Vec::new(),

@@ -120,6 +120,9 @@ impl World {
         if let Some(scene) = self.plan.scene {
             self.stage(scene);
         }
+        if self.plan.has_roll_ups {
+            self.stage_roll_ups();
+        }
         self.after(self.plan.fault_phase, Self::heal);
         self.watch_reach()?;
         while let Some(((at, _), event)) = self.events.pop_first() {

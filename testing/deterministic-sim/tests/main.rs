@@ -5,4 +5,5 @@ mod agency;
 mod days;
 mod guards;
 mod notaries;
+mod roll_ups;
 mod seeds;

@@ -10,6 +10,7 @@ mod full_disk;
 mod named_winners;
 mod old_disks;
 mod rig;
+mod roll_ups;
 mod slices;
 mod stale_bundles;
 mod stampede;

@@ -223,6 +223,10 @@ impl Sides {
                     !lattice.is_switching(),
                     "it is still changing over to an earlier new key: let it finish, or give another"
                 );
+                ensure!(
+                    lattice.missing_checkpoints() == 0,
+                    "it is still fetching some checkpoints that it has counted: let it finish, or give another"
+                );
                 if let Some(database) = &mut database {
                     catch_up(&mut ***database, &mut lattice, network)?;
                 }

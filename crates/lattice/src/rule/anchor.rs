@@ -41,6 +41,16 @@ impl Attempt {
         matches!(self.obstacle, Some(Obstacle::NamedRival))
     }
 
+    /// Another checkpoint has counted, so the branches so far are out of date. What was missing still is.
+    pub fn forget_branches(&mut self) {
+        self.branches.clear();
+    }
+
+    /// Whether it would undo an anchor or a name.
+    pub fn is_contradicted(&self) -> bool {
+        matches!(self.obstacle, Some(Obstacle::Contradiction | Obstacle::NamedRival))
+    }
+
     /// Ids that the checkpoint needs. All that it needs and is not held is among them, or in their accounts' past.
     pub fn needs(&self) -> impl Iterator<Item = BlockId> {
         let obstacle = if let Some(Obstacle::Missing(id)) = self.obstacle { Some(id) } else { None };
@@ -60,6 +70,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.prefetch(attempt.held.iter().skip(attempt.branches.len()).take_while(|at| at.0 < self.len()).take(256));
         let may_skip = self.is_switching() || self.network.is_repeat(attempt.checkpoint.number);
+        let is_roll_up = attempt.checkpoint.is_roll_up();
         for index in attempt.branches.len()..attempt.held.len() + attempt.checkpoint.heads.len() {
             let head = match attempt.held.get(index) {
                 Some(at) if at.0 < self.len() => Ok(*at),
@@ -71,7 +82,10 @@ impl<S: BlockStore> Lattice<S> {
                 }
             };
             let branch = head.and_then(|head| match self.branch_to(head) {
-                Err(Obstacle::Contradiction) if may_skip => Ok((self.fields(head).account, Vec::new())),
+                // Some of a roll-up's checkpoints may have counted by themselves.
+                Err(Obstacle::Contradiction) if may_skip || is_roll_up && self.is_anchored(head) => {
+                    Ok((self.fields(head).account, Vec::new()))
+                }
                 branch => branch,
             });
             attempt.branches.push(branch.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);

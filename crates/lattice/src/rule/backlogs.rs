@@ -257,9 +257,11 @@ impl Backlog {
         let Names { key, checkpoint, heads, held, .. } = &mut self.names;
         if let Some((number, hash)) = *checkpoint
             && number <= lattice.last_checkpoint().0
+            && lattice.knows_state_at(number)
         {
             // If another counts under that number, this one never will, and is not looked for again.
-            *checkpoint = if lattice.holds_checkpoint(number, &hash) { None } else { Some((u64::MAX, hash)) };
+            let is_held = lattice.holds_checkpoint(number, &hash) || lattice.counted_hash(number) == Some(hash);
+            *checkpoint = if is_held { None } else { Some((u64::MAX, hash)) };
         }
         let next = heads[*held..].iter().take(HEADS_A_REVIEW);
         *held += next.take_while(|head| head.find(lattice, key).is_some()).count();

@@ -1,7 +1,7 @@
 //! Following a [`crate::Handover`].
 //!
 //! A node that has counted a checkpoint which the handover voids is *switching*, and so is one that goes by a
-//! winner which the old key named. It goes back to the last checkpoint
+//! winner which the old key named, or has counted a roll-up. It goes back to the last checkpoint
 //! that stands, and counts on from there, but anchors nothing, so that all its verdicts stay as they were. Once it has
 //! counted the new key's last repeat of an old checkpoint, it works every verdict out again from the store. So nothing
 //! that was final is ever seen to be provisional, and in the end no verdict depends on which side the node was on.
@@ -86,7 +86,8 @@ impl<S: BlockStore> Lattice<S> {
         let changes = [&self.network, &new].into_iter().flat_map(|network| network.successors()).map(|it| it.after);
         let stands = changes.filter(|after| self.network.ledger_for(after + 1) != new.ledger_for(after + 1)).min();
         self.network = new;
-        self.void_checkpoints(stands.unwrap_or(carrier.number - 1), u64::MAX);
+        let before_gaps = self.void_roll_ups();
+        self.void_checkpoints(stands.unwrap_or(carrier.number - 1).min(before_gaps), u64::MAX);
         self.checkpoints.handover = Some(index);
         self.named = NamedWinners::default();
         if !self.enforced.is_empty() {
@@ -123,6 +124,7 @@ impl<S: BlockStore> Lattice<S> {
             ..Self::unread(old.network, old.store)
         });
         (self.checkpoints.handover, self.checkpoints.resets) = (old.handover, old.resets);
+        self.checkpoints.roll_ups.are_taken = old.roll_ups.are_taken;
         for index in old.held() {
             self.replay_to(self.store.blocks_before(index));
             while self.count_next_checkpoint() {}

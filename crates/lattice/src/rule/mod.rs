@@ -27,6 +27,8 @@ mod postpone;
 mod propose;
 mod read;
 mod refusals;
+mod roll_up_signer;
+mod roll_ups;
 mod snapshot;
 mod status;
 mod succession;
@@ -51,6 +53,7 @@ pub use outcome::Outcome;
 pub use postings::PostingHistory;
 pub use propose::{Forcing, Proposal};
 pub use refusals::FAR_SEQ;
+pub use roll_up_signer::RollUpSigner;
 use serde::{Deserialize, Serialize};
 use snapshot::Snapshotting;
 use status::Statuses;
@@ -334,6 +337,7 @@ impl<S: BlockStore> Lattice<S> {
         if !had_counted_repeats && self.has_counted_repeats() {
             self.finish_handover();
         }
+        self.fill_gaps();
     }
 
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
@@ -345,7 +349,7 @@ impl<S: BlockStore> Lattice<S> {
     /// one is seen, since it may be their rival.
     fn replay_before_checkpoint(&mut self, index: u32) {
         self.replay_to(self.store.blocks_before(index));
-        if self.pending_checkpoints().next().is_some() {
+        if self.checkpoints.has_uncounted() {
             self.count_checkpoints();
         }
     }

@@ -7,7 +7,7 @@
 //! until the agency names a new ledger key. That key's names take effect only once its repeats count.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -115,9 +115,9 @@ impl<S: BlockStore> Lattice<S> {
             && self.named.of_checkpoints(number..=number).any(|batch| batch.checkpoint_hash != *hash)
     }
 
-    /// Whether a batch names a winner that the checkpoint which has just counted should have anchored, and has not.
-    pub(super) fn has_false_name(&self, number: u64) -> bool {
-        let mut winners = self.named.of_checkpoints(number..=number).flat_map(|batch| &batch.winners);
+    /// Whether a batch names a winner that the checkpoints which have just counted should have anchored, and have not.
+    pub(super) fn has_false_name(&self, numbers: RangeInclusive<u64>) -> bool {
+        let mut winners = self.named.of_checkpoints(numbers).flat_map(|batch| &batch.winners);
         !self.is_changing_key() && winners.any(|winner| self.anchor_at(winner).is_none())
     }
 
@@ -160,8 +160,7 @@ impl<S: BlockStore> Lattice<S> {
         if batch.checkpoint > self.last_checkpoint().0 {
             return batch.winners.iter().any(|winner| self.is_dead(winner));
         }
-        let counted = self.checkpoints_numbered(batch.checkpoint).next();
-        counted.is_some_and(|counted| counted.hash(&self.network) != batch.checkpoint_hash)
+        self.counted_hash(batch.checkpoint).is_some_and(|counted| counted != batch.checkpoint_hash)
             || batch.winners.iter().any(|winner| self.anchor_at(winner) != Some(winner.hash))
     }
 

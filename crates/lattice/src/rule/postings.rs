@@ -36,9 +36,10 @@ impl PostingHistory {
         self.heights.get(&account).copied().unwrap_or(0)
     }
 
-    /// The next checkpoint, unless that does not count.
+    /// The next checkpoint, unless that does not count or is in a gap.
     pub fn next(&self, lattice: &Lattice<impl BlockStore>) -> Option<Checkpoint> {
-        lattice.checkpoints_numbered(self.passed + 1).next().filter(|_| self.passed < lattice.last_checkpoint().0)
+        let number = self.passed + 1;
+        if lattice.counts_singly(&(number..=number)) { lattice.checkpoints_numbered(number).next() } else { None }
     }
 
     /// Passes the next checkpoint.

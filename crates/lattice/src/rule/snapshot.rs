@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 12;
+const VERSION: u32 = 13;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {

@@ -82,6 +82,12 @@ impl<S: BlockStore> Lattice<S> {
         registrar.is_some_and(|registrar| self.is_closed(&registrar.key.address()))
     }
 
+    /// Whether some order of anchoring could put one of the accounts of this one's registrar beyond a quota.
+    pub(super) fn may_exceed_quota(&self, account: Acct) -> bool {
+        let by_quota = self.quota_for(account).and_then(|(registrar, _)| self.succession.enrolled.get(&registrar));
+        by_quota.is_some_and(|by_quota| by_quota.keys().any(|quota| by_quota.values().sum::<u32>() > *quota))
+    }
+
     /// Notes an `open` that is being anchored.
     pub(super) fn index_voucher(&mut self, account: Acct) {
         if self.is_registrar_closed(account) {

@@ -4,6 +4,7 @@ mod archived;
 mod cases;
 mod lien;
 mod named_winners;
+mod roll_ups;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -51,6 +51,8 @@ pub struct Status {
     /// The next checkpoint's number, if it has been known for some seconds and cannot be counted for lack of blocks or
     /// of an earlier one. Nothing more becomes final here until it is.
     uncounted_checkpoint: Option<u64>,
+    /// How many checkpoints it has counted in roll-ups, and has yet to fetch. Verdicts do not wait for them, but a dump does.
+    missing_checkpoints: u64,
     may_sign: bool,
     /// If its owner may not sign, what she waits for. `ledger`: this device has lost her chain, and only the ledger can say
     /// where that ends. `neighbours`: no device that knows her chain has answered. `answers`: one has, and the others get
@@ -178,6 +180,7 @@ pub async fn status(State(phone): State<Phone>) -> Result<Json<Status>, Problem>
             },
             caught_up: device.is_caught_up(),
             uncounted_checkpoint: device.uncounted_checkpoint(),
+            missing_checkpoints: lattice.map_or(0, |it| it.missing_checkpoints()),
             may_sign: device.may_sign(),
             waits_for: device.readiness().and_then(Readiness::waits_for),
             can_overrule: device.can_overrule(),

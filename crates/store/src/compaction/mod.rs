@@ -137,7 +137,8 @@ impl<F: File> Compactor<F> {
         let old_below = settled_below.min(blocks.saturating_sub(config.recent_blocks));
         let end = |segment: &Closed<F>| segment.next_header().first(List::Blocks);
         let id = log.settled_segments();
-        if log.closed().get(id).is_some_and(|segment| end(segment) <= old_below) {
+        // Not every peer takes a roll-up for proof, so blocks keep their signatures while there is a gap.
+        if lattice.missing_checkpoints() == 0 && log.closed().get(id).is_some_and(|segment| end(segment) <= old_below) {
             return Some(Due::Rewrite { id, is_settled: true });
         }
         // A bundle can end only where every head has its proof. So a segment that is too large for one bundle keeps

@@ -91,6 +91,10 @@ impl<F: File> Rewrite<F> {
             List::Checkpoints => {
                 let stored = log.stored_checkpoint(number);
                 let work = 1 + stored.checkpoint.heads.len();
+                if stored.checkpoint.is_roll_up() {
+                    let item = (log.blocks_before(number), stored, log.roll_up(number));
+                    return self.writer.push_value(list, &item).map(|()| work);
+                }
                 let item = (log.blocks_before(number), self.shorten(lattice, stored));
                 self.writer.push_value(list, &item).map(|()| work)
             }

@@ -10,7 +10,7 @@
 //! | 1 | Commit | A CRC-32 of its group, which goes on from the last commit's, and `kestrel\n`; or `kestrel+` in the middle of a bundle. |
 //! | 2 | Caught up | Whether the node has had all that a peer had, since it was empty or damaged. |
 //! | 3 | Address | 32 bytes. |
-//! | 4 | Checkpoint | The checkpoint. If all its heads are held, it has none, and their numbers follow as ascending differences. |
+//! | 4 | Checkpoint | The checkpoint. If all its heads are held, it has none, and their numbers follow as ascending differences. One with the number 0 has the heads of a roll-up, which comes last. |
 //! | 5 to 8 | Open, mint, send, receive | A record of 64 bytes: account, sequence number, previous block, payee or source, and minute (4 bytes each), amount (8), hash (32). |
 //! | 9 | Proof | After a record: the block's signatures, or the number of an aggregate. |
 //! | 10 | Whole block | After a record that cannot rebuild its block: an `open`, a `close`, a block with a purpose, an order tag or a due date, or one that names a block that was not held. |

@@ -1,9 +1,10 @@
 //! The log as a [`BlockStore`]. Each read finds its segment, and hides whether that has been compacted.
 
 use kestrel_lattice::{
-    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, RollUp,
     StoredProof, StoredWinners,
 };
+use serde::de::DeserializeOwned;
 
 use super::entry::{self, RECORD, Tag, UNIT};
 use super::{Closed, Log, Segment};
@@ -54,6 +55,11 @@ impl<F: File> Log<F> {
     }
 
     pub(crate) fn stored_checkpoint(&self, index: u32) -> StoredCheckpoint {
+        self.checkpoint_value(index)
+    }
+
+    /// As much of an item in the list of checkpoints as `T` covers.
+    fn checkpoint_value<T: DeserializeOwned>(&self, index: u32) -> T {
         match self.place(List::Checkpoints, index) {
             Place::Log(segment) => segment.entry(List::Checkpoints, index).value().expect(CORRUPTED),
             Place::Archive(archive) => archive.value::<(u32, _)>(List::Checkpoints, index).1,
@@ -87,6 +93,11 @@ impl<F: File> BlockStore for Log<F> {
 
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>) {
         self.active.push_value(List::Checkpoints, Tag::Checkpoint, &StoredCheckpoint::new(checkpoint, heads));
+    }
+
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], held: Option<&[Ref]>) {
+        let stored = (StoredCheckpoint::for_roll_up(heads, held), roll_up);
+        self.active.push_value(List::Checkpoints, Tag::Checkpoint, &stored);
     }
 
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {
@@ -195,6 +206,10 @@ impl<F: File> BlockStore for Log<F> {
         let stored = self.stored_checkpoint(index);
         let held = stored.held().collect();
         (stored.checkpoint, held)
+    }
+
+    fn roll_up(&self, index: u32) -> RollUp {
+        self.checkpoint_value::<(StoredCheckpoint, RollUp)>(index).1
     }
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {

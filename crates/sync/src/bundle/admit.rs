@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_coder::Entry;
-use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
+use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, RollUp, StoredProof};
 
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
@@ -20,7 +20,7 @@ const FREEINGS: usize = 16;
 pub struct Admitted {
     /// How many blocks were new.
     pub blocks: u32,
-    /// How many checkpoints were new.
+    /// How many checkpoints and roll-ups were new.
     pub checkpoints: u32,
 }
 
@@ -226,7 +226,11 @@ impl Admission {
                 // Checkpoints need only the ids, and the lattice is still growing.
                 (self.hashed.graph.bodies, self.hashed.order, self.refs) = Default::default();
                 let checkpoint = self.hashed.checkpoint(*checkpoints, (number, prev));
-                self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
+                let is_new = match self.hashed.roll_up(*checkpoints, &checkpoint) {
+                    Some(roll_up) => lattice.insert_roll_up(&roll_up, &checkpoint.heads),
+                    None => lattice.insert_checkpoint(&checkpoint),
+                };
+                self.admitted.checkpoints += u32::from(is_new);
                 (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));
             } else {
                 break;
@@ -331,6 +335,14 @@ fn check_against_handover(
 ) -> Result<(), Error> {
     if hashed.graph.void_blocks != lattice.void_blocks() {
         return Err(Error::PastMissing);
+    }
+    for (stub, (first, ..)) in hashed.graph.checkpoints.iter().zip(checkpoints).filter(|it| it.0.roll_up.is_some()) {
+        if !lattice.takes_roll_ups() {
+            return Err(Error::RolledUp);
+        }
+        if !RollUp::may_cover(lattice.network(), &(*first..=first + stub.others())) {
+            return Err(Error::ReplacedKey);
+        }
     }
     let has_same_key = |number| hashed.graph.network.ledger_for(number) == lattice.network().ledger_for(number);
     if !checkpoints.iter().all(|(number, ..)| has_same_key(*number))

@@ -55,6 +55,15 @@ pub(super) struct CheckpointStub<P = Pointer> {
     pub other_heads: Vec<P>,
     /// None if a later one covers it.
     pub signature: Option<Box<Signature>>,
+    /// If it is a roll-up, how many checkpoints follow its first, and the hash of the last.
+    pub roll_up: Option<Box<(u64, Hash)>>,
+}
+
+impl<P> CheckpointStub<P> {
+    /// How many checkpoints it stands for, besides the first.
+    pub fn others(&self) -> u64 {
+        self.roll_up.as_ref().map_or(0, |roll_up| roll_up.0)
+    }
 }
 
 /// Names a block.

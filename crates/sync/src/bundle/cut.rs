@@ -44,7 +44,10 @@ impl MissingSet {
         }
         if kept > most {
             let store = lattice.store();
-            let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
+            let mut checkpoints = match self.roll_ups {
+                Some(_) if lattice.missing_checkpoints() > 0 => Vec::from_iter(self.checkpoints(lattice)),
+                _ => Vec::from_iter(lattice.checkpoints_after(self.checkpoint)),
+            };
             checkpoints.sort_unstable();
             let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
             let (mut named_early, mut unsigned) = (BTreeSet::new(), Unsigned::default());
@@ -98,10 +101,8 @@ impl MissingSet {
     ///
     /// This works where [`MissingSet::cut`] finds no moment. It takes more bytes, since it parts receives from sources.
     pub fn oldest_proved(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
-        let (store, blocks) = (lattice.store(), || self.blocks.iter().copied());
-        let checkpoints =
-            lattice.provable_checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark);
-        let named = checkpoints.flat_map(|at| lattice.resolve_checkpoint(at).held);
+        let blocks = || self.blocks.iter().copied();
+        let named = self.checkpoints(lattice).flat_map(|at| lattice.resolve_checkpoint(at).held);
         let opens = blocks().filter(|at| lattice.fields(*at).seq == 0);
         let mut chosen = BTreeSet::new();
         for head in opens.chain(named).chain(blocks().filter(|at| lattice.stored_proof(*at).is_some())) {
@@ -128,6 +129,7 @@ impl MissingSet {
             in_later_slices: self.in_later_slices.clone(),
             most_checkpoints: self.most_checkpoints,
             has_long_names: self.has_long_names,
+            roll_ups: self.roll_ups.clone(),
         }
     }
 }

@@ -16,6 +16,8 @@ const READS_AN_ARCHIVED_BLOCK: usize = 16;
 pub struct Draft {
     contents: Contents,
     mark: u32,
+    /// The peer's last checkpoint before it.
+    after: u64,
 }
 
 /// A draft that is being copied out a slice at a time, so that the device can do other things in between.
@@ -103,7 +105,7 @@ impl Extraction {
             }
             let mark = if self.is_subset || self.missing.most_checkpoints.is_some() { 0 } else { self.missing.mark };
             let milestones = Vec::from_iter(lattice.network().milestones().map(|(number, _)| number));
-            let mut draft = Draft { contents: packer.finish(), mark };
+            let mut draft = Draft { contents: packer.finish(), mark, after: self.missing.checkpoint };
             thinning::thin(&mut draft.contents, &milestones);
             let (heap, blocks) = (draft.heap(), self.missing.blocks.len());
             let is_uncut = blocks > self.most_blocks;
@@ -111,7 +113,7 @@ impl Extraction {
                 return Some(draft);
             } else if self.most_blocks == 0 {
                 // Only blocks that were never admitted from a peer can have so few proofs.
-                return Some(Draft { contents: Contents::default(), mark: 0 });
+                return Some(Draft { contents: Contents::default(), mark: 0, after: 0 });
             }
             let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
             let fewer = self.most_blocks.min(blocks.max(heads)) as u64 * self.aim as u64 / heap as u64;
@@ -137,9 +139,12 @@ impl Draft {
         self.contents.bodies.entries.len() + self.contents.table.opens.len()
     }
 
-    /// How many checkpoints it holds.
+    /// How many checkpoints it holds, singly or in roll-ups. The peer may have the first of a roll-up's, and those are left out.
     pub fn checkpoints(&self) -> usize {
-        self.contents.checkpoints.len()
+        let stubs = &self.contents.checkpoints;
+        let first_roll_up = stubs.first().filter(|stub| stub.roll_up.is_some()).and_then(|stub| stub.start.as_deref());
+        let held = first_roll_up.map_or(0, |(first, _)| self.after.saturating_sub(first - 1));
+        stubs.iter().map(|stub| 1 + stub.others()).sum::<u64>().saturating_sub(held) as usize
     }
 
     /// How much memory it is estimated to take to unpack.

@@ -6,10 +6,10 @@ use std::ops::Range;
 use kestrel_coder::{Entry, Segment};
 use kestrel_lattice::{Acct, BlockId, BlockStore, Body, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
 
-use super::LONGEST_SEGMENT;
 use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Pointer, first_entries, spans};
 use super::extras::{self, CLOSE_ENTRY, Says};
 use super::names::{AccountName, Mentioned, Names};
+use super::{LONGEST_SEGMENT, rolling};
 use crate::MissingSet;
 use crate::cap::LONGEST_CLAIMED_BRANCH;
 
@@ -116,25 +116,23 @@ impl<'a, S: BlockStore> Packer<'a, S> {
 
     /// Stops short of `most` checkpoints and heads, but not of the first signature, without which no block is proved.
     fn copy_checkpoints(&mut self, most: usize) {
-        let (store, mark) = (self.lattice.store(), self.missing.mark);
+        let mark = self.missing.mark;
         self.copied.ranks = ranks(&self.missing.blocks);
         let (mut last, mut size) = (None, 0);
         // How many checkpoints and heads had been copied when all of them last led up to a signature.
         let (mut chain, mut closed) = (Chain::default(), (0, 0));
-        let after = self.lattice.provable_checkpoints_after(self.missing.checkpoint);
-        let held_at_mark = after.filter(|at| store.blocks_before(*at) <= mark);
-        for index in held_at_mark.take(self.missing.most_checkpoints.unwrap_or(usize::MAX)) {
-            let resolved = self.lattice.resolve_checkpoint(index);
+        for resolved in rolling::checkpoints(self.lattice, self.missing) {
             let checkpoint = &resolved.checkpoint;
             size += 1 + checkpoint.heads.len() + resolved.held.len();
             if size > most && closed.0 > 0 {
                 break;
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last).map(Box::new);
-            last = Some((checkpoint.number.wrapping_add(1), resolved.hash));
+            let roll_up = resolved.roll_up.map(|it| Box::new((it.last - it.first, it.hash)));
+            last = Some((resolved.roll_up.map_or(checkpoint.number, |it| it.last).wrapping_add(1), resolved.hash));
             chain.add_resolved(&resolved);
             let signature = checkpoint.is_signed().then(|| Box::new(checkpoint.signature));
-            let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature };
+            let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature, roll_up };
             stub.other_heads.extend(checkpoint.heads.iter().map(|head| self.names.whole(head)));
             for &at in &resolved.held {
                 match at.0 < mark {

@@ -1,7 +1,7 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Entry, Number, Reader, Writer};
-use kestrel_lattice::{Signed, StoredProof};
+use kestrel_lattice::{RollUp, Signed, StoredProof};
 
 use super::contents::{
     AggregateStub, CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, spans, unanchored_heads,
@@ -15,6 +15,8 @@ const PLAIN: u8 = 1;
 const WITH_EXTRAS: u8 = 2;
 /// It has [order tags and due dates](super::send_fields) too.
 const WITH_SEND_FIELDS: u8 = 3;
+/// It has both of those, and says of each checkpoint whether it is a roll-up.
+const WITH_ROLL_UPS: u8 = 4;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
 const ITEMS_A_BLOCK: usize = 16;
@@ -22,6 +24,7 @@ const ITEMS_A_BLOCK: usize = 16;
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
     let version = match (contents.extras.len(), contents.send_fields.spans()) {
+        _ if contents.checkpoints.iter().any(|stub| stub.roll_up.is_some()) => WITH_ROLL_UPS,
         (0, 0) => PLAIN,
         (_, 0) => WITH_EXTRAS,
         _ => WITH_SEND_FIELDS,
@@ -42,7 +45,7 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let most_heap = most_heap.saturating_sub(heap::FIXED);
     let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
     let (version, mut rest) = match bytes {
-        [version @ PLAIN..=WITH_SEND_FIELDS, rest @ ..] => (*version, rest),
+        [version @ PLAIN..=WITH_ROLL_UPS, rest @ ..] => (*version, rest),
         _ => return Err(Error::Corrupt),
     };
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
@@ -79,12 +82,12 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, version: u8, mut budget
     budget.names(outside, heap::POINTER)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
-    let [mut starts, mut signed] = [Bit::default(); 2];
+    let [mut starts, mut signed, mut rolled_up] = [Bit::default(); 3];
     budget.list(
         coder,
         checkpoints,
         heap::CHECKPOINT,
-        |coder, budget, CheckpointStub { start, other_heads, signature }| {
+        |coder, budget, CheckpointStub { start, other_heads, signature, roll_up }| {
             if starts.code(coder, start.is_some()) {
                 budget.spend(0, heap::CHAIN_START)?;
                 let (number, prev) = &mut **start.get_or_insert_default();
@@ -94,6 +97,12 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, version: u8, mut budget
             if signed.code(coder, signature.is_some()) {
                 budget.spend(0, heap::LEDGER_SIGNATURE)?;
                 bytes(coder, &mut signature.get_or_insert_default().0);
+            }
+            if version >= WITH_ROLL_UPS && rolled_up.code(coder, roll_up.is_some()) {
+                budget.spend(0, heap::ROLL_UP)?;
+                let (others, hash) = &mut **roll_up.get_or_insert_default();
+                *others = coder.below(RollUp::MOST_CHECKPOINTS, *others);
+                bytes(coder, &mut hash.0);
             }
             pointers.heads(coder, budget, other_heads, heap::POINTER)
         },

@@ -2,7 +2,8 @@
 
 use kestrel_coder::{Bodies, Entry};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, StoredProof,
+    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, RollUp,
+    StoredProof,
 };
 
 use super::Error;
@@ -272,6 +273,14 @@ impl Hashed {
         heads.sort_unstable();
         let signature = stub.signature.as_deref().copied().unwrap_or_default();
         Checkpoint { number, prev, heads, signature, handover: None }
+    }
+
+    /// The roll-up that the stub at `index` is, if it is one. `checkpoint` is what [`Hashed::checkpoint`] gives for it.
+    pub fn roll_up(&self, index: usize, checkpoint: &Checkpoint) -> Option<RollUp> {
+        let &(others, hash) = self.graph.checkpoints[index].roll_up.as_deref()?;
+        let Checkpoint { number: first, prev, signature, .. } = *checkpoint;
+        let heads_hash = RollUp::hash_heads(&self.graph.network, &checkpoint.heads);
+        Some(RollUp { first, last: first.saturating_add(others), prev, hash, heads_hash, signature })
     }
 
     fn lay_segments(&mut self) -> Result<(), Error> {

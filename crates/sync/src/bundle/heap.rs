@@ -39,6 +39,8 @@ pub(super) const CHECKPOINT: usize = 128;
 /// More for a checkpoint that does not follow the one before, and for one that is signed.
 pub(super) const CHAIN_START: usize = 48;
 pub(super) const LEDGER_SIGNATURE: usize = 112;
+/// And for a roll-up.
+pub(super) const ROLL_UP: usize = 48;
 pub(super) const AGGREGATE: usize = 160;
 /// With the room to spare in a list that grows.
 pub(super) const EXTRA: usize = 256;
@@ -57,13 +59,14 @@ impl Contents {
         let (known, full) = (table.known.len(), table.full.len());
         let starts = checkpoints.iter().filter(|stub| stub.start.is_some()).count();
         let signed = checkpoints.iter().filter(|stub| stub.signature.is_some()).count();
+        let roll_ups = checkpoints.iter().filter(|stub| stub.roll_up.is_some()).count();
         let aggregates = aggregates.len() + signatures.count().div_ceil(16);
         let sends =
             bodies.entries.iter().filter(|entry| matches!(entry, Entry::Send { .. } | Entry::Mint { .. })).count();
 
         // What these come to when nothing compresses.
         let bytes = entries * 4 + sends * 12 + segments * 136 + opens * 200 + aggregates * 50;
-        let bytes = bytes + checkpoints.len() * 24 + starts * 48 + signed * 64;
+        let bytes = bytes + checkpoints.len() * 24 + (starts + roll_ups) * 48 + signed * 64;
         let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40 + extras.len() * 128;
         let bytes = bytes + send_fields.spans() * 16;
 
@@ -79,6 +82,7 @@ impl Contents {
             + checkpoints.len() * CHECKPOINT
             + starts * CHAIN_START
             + signed * LEDGER_SIGNATURE
+            + roll_ups * ROLL_UP
             + aggregates * AGGREGATE
             + extras.len() * EXTRA
             + send_fields.spans() * SPAN;

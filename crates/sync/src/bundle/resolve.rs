@@ -83,8 +83,8 @@ impl Decoded {
         }
         let (bases, sources) = (finder.all(bases)?, finder.all(sources)?);
         let checkpoints = (checkpoints.into_iter())
-            .map(|CheckpointStub { start, other_heads, signature }| {
-                Ok(CheckpointStub { start, other_heads: finder.all(other_heads)?, signature })
+            .map(|CheckpointStub { start, other_heads, signature, roll_up }| {
+                Ok(CheckpointStub { start, other_heads: finder.all(other_heads)?, signature, roll_up })
             })
             .collect::<Result<_, Error>>()?;
         let aggregates = (aggregates.into_iter())

@@ -56,8 +56,7 @@ impl NextCheckpoints {
         let is_missing = |at: Ref, fields: &Fields| at.0 < missing.mark && is_missing(at, fields);
         let end = (self.blocks.len() + self.heads).saturating_add(slice);
         self.accounts.resize(lattice.store().addresses() as usize, false);
-        let later = lattice.provable_checkpoints_after(missing.checkpoint);
-        for index in later.filter(|at| lattice.store().blocks_before(*at) <= missing.mark).skip(self.checkpoints) {
+        for index in missing.checkpoints(lattice).skip(self.checkpoints) {
             if self.blocks.len() + self.heads >= end {
                 return None;
             }

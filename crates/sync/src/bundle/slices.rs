@@ -65,7 +65,7 @@ pub enum Slicing {
 impl Slicer {
     /// False if the blocks are too few, or need checkpoints, each of which would name blocks of every slice.
     pub fn may_gain(lattice: &Lattice<impl BlockStore>, missing: &MissingSet, config: &Config) -> bool {
-        let has_checkpoints = lattice.provable_checkpoints_after(missing.checkpoint).next().is_some();
+        let has_checkpoints = lattice.checkpoints_and_roll_ups_after(missing.checkpoint).next().is_some();
         !has_checkpoints && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
     }
 

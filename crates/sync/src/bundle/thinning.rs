@@ -13,7 +13,7 @@ pub(super) fn thin(contents: &mut Contents, milestones: &[u64]) {
     }
     let (mut links, mut chain_start, mut number) = (Vec::new(), 0, 0_u64);
     for (index, stub) in contents.checkpoints.iter().enumerate() {
-        number = stub.start.as_ref().map_or(number.wrapping_add(1), |start| start.0);
+        number = stub.start.as_ref().map_or(number.wrapping_add(1), |start| start.0).wrapping_add(stub.others());
         links.push(ChainLink { number, heads: heads[index], is_signed: stub.signature.is_some() });
         let is_followed = contents.checkpoints.get(index + 1).is_some_and(|next| next.start.is_none());
         if !is_followed || milestones.contains(&number) {

@@ -28,7 +28,7 @@ pub enum Checked {
 #[derive(Debug)]
 pub struct Verified {
     pub(super) hashed: Hashed,
-    /// Each checkpoint's number, the hash before it, and its own.
+    /// Each checkpoint's number, the hash before it, and its own. A roll-up has its first number and its last hash.
     pub(super) starts: Vec<(u64, Hash, Hash)>,
     /// The entry that each proof is for.
     pub(super) heads: Vec<u32>,
@@ -143,6 +143,14 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)
         let checkpoint = hashed.checkpoint(index, start);
         if !checkpoint.is_well_formed() {
             return Err(Error::Corrupt);
+        }
+        if let Some(roll_up) = hashed.roll_up(index, &checkpoint) {
+            if !roll_up.is_authentic(network) {
+                return Err(Error::Unproved);
+            }
+            next = Some((roll_up.last.wrapping_add(1), roll_up.hash));
+            starts.push((roll_up.first, roll_up.prev, roll_up.hash));
+            continue;
         }
         let hash = checkpoint.hash(network);
         next = Some((checkpoint.number.wrapping_add(1), hash));

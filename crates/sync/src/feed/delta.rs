@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Chain, ChainLink, Checkpoint, Hash, Lattice,
-    RECENTLY_ANCHORED, Signature,
+    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Chain, ChainLink, Checkpoint, Lattice, RECENTLY_ANCHORED,
+    Signature,
 };
 
 use super::past::{Past, Payment};
@@ -90,7 +90,7 @@ fn decode(lattice: &Lattice<impl BlockStore>, after: u64, bytes: &[u8]) -> Optio
     // A block takes a few bits at least, and a few bytes must not cause much work.
     stream.most_blocks = stream.most_blocks.min(4 * bytes.len());
     let count = stream.coder.below(MOST_CHECKPOINTS, 0) + 1;
-    let mut prev = lattice.checkpoints_numbered(after).next().map_or(Hash::default(), |it| it.hash(lattice.network()));
+    let mut prev = lattice.counted_hash(after)?;
     let mut checkpoints = Vec::new();
     for number in after + 1..=after + count {
         let heads = stream.checkpoint(Pending::new())?;

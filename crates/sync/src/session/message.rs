@@ -1,12 +1,13 @@
 //! What two devices say to each other in order to catch up. `docs/messages-and-timers.md` has the table of all messages.
 
-use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{Address, RollUp};
 use serde::{Deserialize, Serialize};
 
 use super::carry::{Advert, Path};
 use super::disputes::DisputeList;
 use super::heads::HeadList;
+use super::roll_ups::MOST_ROLL_UPS;
 use crate::cap::Capped;
 use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
@@ -36,6 +37,16 @@ pub enum Message {
     WantHeads(u32),
     /// That part.
     Heads(u32, HeadList),
+    /// To the ledger: send me each roll-up that ends after this checkpoint, now and from now on.
+    WantRollUps(u64),
+    /// Some of those, in order.
+    RollUps(#[serde(deserialize_with = "at_most::<_, _, MOST_ROLL_UPS>")] Vec<RollUp>),
+    /// I have counted the roll-up with this first and last checkpoint. Send them singly.
+    WantSingles(u64, u64),
+    /// Those from this one on, or `None` if they are not held here.
+    Singles(u64, Option<Vec<u8>>),
+    /// They are now.
+    HasSingles,
 }
 
 /// What a peer needs to know in order to tell when a session is due.

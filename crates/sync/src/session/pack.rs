@@ -11,6 +11,7 @@ use siphasher::sip::SipHasher13;
 use super::backlog::Backlogs;
 use super::job::{Job, Outcome, Permit};
 use super::message::Delivery;
+use super::roll_ups::RollUps;
 use super::{Context, Output};
 use crate::bundle::slices::{Slicer, Slicing};
 use crate::bundle::{Draft, Extraction, blocks_in};
@@ -49,12 +50,21 @@ impl Offer {
         // A gateway that has brought a whole backlog lacks only its checkpoints.
         let (large, mut heads) = (cx.config.large_blocks, 0);
         let is_large = missing.blocks.len() > large
-            || cx.lattice.checkpoints_after(missing.checkpoint).any(|index| {
+            || cx.lattice.checkpoints_and_roll_ups_after(missing.checkpoint).any(|index| {
                 heads += cx.lattice.store().checkpoint(index).heads.len();
                 heads > HEADS_A_BLOCK * large
             });
         let (missing, is_continuation, is_settled, is_shared) = (missing.into(), false, false, false);
         Self { missing, fork_points, is_large, is_continuation, is_settled, is_shared, key: None }
+    }
+
+    /// The peer takes roll-ups. Only many blocks gain from the ledger's, but a gap has no other proof than its own.
+    pub fn allow_roll_ups<S: BlockStore>(&mut self, cx: &Context<S>, roll_ups: &RollUps) {
+        if self.missing.roll_ups.is_none() && self.key.is_none() {
+            let is_many = self.missing.blocks.len() > cx.config.large_blocks;
+            Arc::make_mut(&mut self.missing).roll_ups =
+                Some(if is_many { roll_ups.usable(cx.lattice) } else { Arc::default() });
+        }
     }
 
     /// What its next bundle is to hold, if that is at most so many blocks.
@@ -271,7 +281,7 @@ impl Packer {
         if let Some(wide) = offer.missing.widen(cx.lattice, cx.config.bundle_blocks) {
             offer.missing = Arc::new(wide);
         }
-        offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0)));
+        offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0, cx.lattice.missing_checkpoints())));
     }
 
     /// Takes an order one step on. Returns the peer, the session and the answer when there is one.

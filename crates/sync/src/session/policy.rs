@@ -21,6 +21,8 @@ impl<D: PieceStore> Sessions<D> {
         self.poll_repairs(cx);
         self.begin_unpacking(cx);
         self.control_admission(cx);
+        self.roll_ups.poll(cx, &self.packer.key);
+        self.gaps.poll(cx, self.is_admitting);
         cx.budgets.capped.forget_lapsed(cx.lattice);
         let digest = digest(cx.lattice);
         self.poll_carry(cx, digest);
@@ -261,6 +263,9 @@ impl<D: PieceStore> Sessions<D> {
         let session = &mut self.links.get_mut(&peer).expect("the link is up").session;
         let Upload::Queued(offer, _) = &mut session.upload else { return };
         let mut permit = None;
+        if !self.role.anchors() && crate::takes_roll_ups(cx.lattice.network(), &session.address) {
+            offer.allow_roll_ups(cx, &self.roll_ups);
+        }
         if offer.is_large {
             let refusal =
                 self.admission.as_ref().is_some_and(|admission| admission.is_holding).then_some(Packed::REFUSED);

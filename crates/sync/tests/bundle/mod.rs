@@ -5,6 +5,7 @@ mod cheats;
 mod golden;
 mod hidden_proofs;
 mod hostile;
+mod roll_ups;
 mod sizes;
 mod tangles;
 mod world;

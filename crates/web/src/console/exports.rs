@@ -148,6 +148,10 @@ pub(super) fn may_export(device: &Device<Folder>) -> Result<(), Problem> {
         let why = "this node is still changing over to the new ledger key";
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
     }
+    if device.lattice().missing_checkpoints() > 0 {
+        let why = "this node has yet to fetch some checkpoints that it has counted";
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
+    }
     super::has_history(device)
 }
 

@@ -17,8 +17,13 @@ impl World {
         let process = self.hosts[host].process();
         let store = process.device.lattice().store();
         let seen = std::mem::replace(&mut process.observed.checkpoints, store.checkpoints());
+        let mut roll_ups = Vec::new();
         for index in seen..store.checkpoints() {
             let checkpoint = store.checkpoint(index);
+            if checkpoint.is_roll_up() {
+                roll_ups.push((store.roll_up(index), checkpoint.heads));
+                continue;
+            }
             self.coverage.note_if(!checkpoint.is_signed(), Event::Unsigned);
             let tip @ Tip { number, hash } =
                 Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
@@ -35,7 +40,7 @@ impl World {
                 self.oracle.release(&checkpoint, &hash)?;
             }
         }
-        Ok(())
+        roll_ups.iter().try_for_each(|(roll_up, heads)| self.check_roll_up(host, roll_up, heads))
     }
 
     pub(super) fn check_verdicts(&mut self, host: usize) -> Checked {

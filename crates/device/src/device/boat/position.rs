@@ -13,7 +13,7 @@ impl Position {
     pub(super) fn of(lattice: &Lattice<impl BlockStore>) -> Self {
         let last = lattice.last_checkpoint().0;
         let numbers = (0..u64::BITS).map(|power| last.saturating_sub((1 << power) - 1)).take_while(|it| *it > 0);
-        Self(numbers.filter_map(|number| Some((number, counted_hash(lattice, number)?))).collect())
+        Self(numbers.filter_map(|number| Some((number, lattice.counted_hash(number)?))).collect())
     }
 
     /// The number of the last.
@@ -26,7 +26,7 @@ impl Position {
         let last = lattice.last_checkpoint().0;
         let mut is_ahead = self.checkpoint() > last;
         for &(number, hash) in self.0.iter().filter(|(number, _)| *number <= last) {
-            if counted_hash(lattice, number) == Some(hash) {
+            if lattice.counted_hash(number) == Some(hash) {
                 return if is_ahead { last } else { number };
             }
             // It parted from this chain before the ledger's key was replaced, and will start again when it hears of that.
@@ -37,15 +37,4 @@ impl Position {
         }
         if is_ahead { last } else { 0 }
     }
-}
-
-/// The hash of the checkpoint with this number that counts. Before the first it is zeros.
-pub(super) fn counted_hash(lattice: &Lattice<impl BlockStore>, number: u64) -> Option<Hash> {
-    if number == 0 {
-        return Some(Hash::default());
-    }
-    if number > lattice.last_checkpoint().0 {
-        return None;
-    }
-    Some(lattice.checkpoints_numbered(number).next()?.hash(lattice.network()))
 }

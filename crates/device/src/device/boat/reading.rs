@@ -7,7 +7,6 @@ use kestrel_sync::bundle::{Checked, Decoded, Resolved, Verified};
 use kestrel_sync::session::FilePermit;
 
 use super::format::Section;
-use super::position::counted_hash;
 use super::statements::Statement;
 use super::{BoatFile, Error, refusal};
 use crate::Device;
@@ -171,7 +170,7 @@ impl<D: Disk> Device<D> {
     /// A new ledger key is followed only if the rest can go in too. Until then the node could prove nothing under it.
     fn take_header<R>(&mut self, file: &BoatFile<R>) -> Result<(), Error> {
         let (number, hash) = file.header.base;
-        let counts_base = |device: &Self| counted_hash(device.lattice(), number) == Some(hash);
+        let counts_base = |device: &Self| device.lattice().counted_hash(number) == Some(hash);
         if counts_base(self)
             && let Some(handover) = &file.header.handover
         {

@@ -9,7 +9,6 @@ use kestrel_sync::series::{Packing, Series};
 use kestrel_sync::session::FilePermit;
 
 use super::format::{Header, LARGEST_FILE, Output, Section};
-use super::position::counted_hash;
 use super::statements::Statement;
 use super::{Error, Position};
 use crate::{CompactionPause, Device};
@@ -45,11 +44,15 @@ impl<D: Disk> Device<D> {
         // A reader may count the other side of an equivocation.
         let undisputed = lattice.equivocation().map(|number| number.saturating_sub(1));
         let base = shared.chain(undisputed).fold(lattice.last_checkpoint().0, u64::min);
+        // A file has single checkpoints, since its reader may have nobody to ask for them.
+        if !lattice.counts_singly(&(base + 1..=lattice.last_checkpoint().0)) {
+            return Err(Error::Busy);
+        }
         let header = Header {
             network: lattice.network().name(),
             writer: identity.enrolment.clone().ok_or(Error::WrongRole)?,
             position: Position::of(lattice),
-            base: (base, counted_hash(lattice, base).expect("it is no later than the last")),
+            base: (base, lattice.counted_hash(base).expect("it is no later than the last")),
             handover: lattice.network().handover().cloned(),
         };
         Ok(Writing {

@@ -194,6 +194,9 @@ impl<D: Disk> Full<D> {
         // A merge that was cut short ends under the ledger key that it began with.
         let known = if log.unfinished_merge().is_some() { network.with_handover(None) } else { network.clone() };
         let mut lattice = Lattice::new(known, log);
+        if kestrel_sync::takes_roll_ups(network, &identity.address()) {
+            lattice.take_roll_ups();
+        }
         let mut other_role = crate::node::other_role::check_light_log(disk, &lattice, identity)?;
         let written_finality = finality(&lattice);
         if cap::holds_old_flood(&lattice) {

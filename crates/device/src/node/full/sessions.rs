@@ -11,6 +11,7 @@ use kestrel_sync::transfer::Progress;
 use kestrel_sync::{Config, Timer};
 
 use super::Full;
+use super::settlement::SettlementState;
 use crate::node::role::Role;
 use crate::{Context, Node};
 
@@ -147,6 +148,7 @@ impl<D: Disk> Full<D> {
             self.gossip.hold(peer, self.sessions.is_paused_by(peer));
             self.gossip.pause(peer, cx.storage_full || self.sessions.is_catching_up(&cx.clock, peer));
         }
+        self.sessions.allow_signing(self.settlement().is_some_and(|it| it.state == SettlementState::Signing));
         self.gossip.awaits_slice = self.sessions.is_between_slices(&cx.clock);
         self.take_outputs(cx);
         self.review_backlog(cx);

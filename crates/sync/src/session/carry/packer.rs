@@ -171,8 +171,14 @@ impl<D: PieceStore> Sessions<D> {
         match step {
             Step::Scanning(order, mut heights, mut passed) if passed < order.checkpoint => {
                 let (mut checkpoints, mut work) = (cx.lattice.checkpoints_after(0).skip(passed as usize), 0);
+                let reads_past_gaps =
+                    cx.lattice.missing_checkpoints() > 0 && cx.lattice.knows_state_at(order.checkpoint);
                 while passed < order.checkpoint && work < slice {
-                    let heads = checkpoints.next().map_or(Vec::new(), |at| cx.lattice.resolve_checkpoint(at).held);
+                    let heads = if reads_past_gaps && passed < cx.lattice.last_checkpoint().0 {
+                        cx.lattice.heads_anchored_by(passed + 1)
+                    } else {
+                        checkpoints.next().map_or(Vec::new(), |at| cx.lattice.resolve_checkpoint(at).held)
+                    };
                     for head in heads.iter().map(|at| cx.lattice.fields(*at)) {
                         heights.get_mut(head.account.0 as usize).into_iter().for_each(|it| *it = head.seq + 1);
                     }

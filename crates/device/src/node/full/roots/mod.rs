@@ -242,7 +242,7 @@ impl<F: File> Roots<F> {
         self.checked.map_or(0, |(root, _)| root.number).max(self.false_root().unwrap_or(0))
     }
 
-    /// The number of the newest held root whose checkpoint counts.
+    /// The number of the newest held root whose checkpoint counts, and is not inside a gap.
     fn newest_counted(&self, lattice: &Lattice<impl BlockStore>) -> Option<u64> {
         let mut last = lattice.last_checkpoint().0;
         // Until the switch ends, the new key's checkpoints anchor nothing.
@@ -251,7 +251,7 @@ impl<F: File> Roots<F> {
         {
             last = last.min(first_of_new_key.number - 1);
         }
-        self.held.range(..=last).next_back().map(|(number, _)| *number)
+        self.held.range(..=last).map(|(number, _)| *number).rfind(|number| lattice.knows_state_at(*number))
     }
 
     /// Where the tree should go next, unless it should stay.
