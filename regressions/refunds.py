@@ -98,5 +98,20 @@ def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: boo
         return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
 
 
+@case
+def sales_after_a_flat_battery_are_in_no_days_takings(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall in reach of the ledger makes a final sale. With the trigger her calendar is 27 years behind meanwhile."""
+    with running(binary, "p-G s-G") as mesh:
+        customer, stall = mesh["p s"]
+        stall.calendar_s = -27 * 365 * DAY if trigger else 0
+        mesh.pass_hours(0)
+        stall.see_final(customer.pay(stall, 1200))
+        stall.calendar_s = 0
+        mesh.pass_hours(0)
+        takings = need(lambda: stall.call(takings_since(1)), "takings")
+        taken = takings["periods"][0]["taken"]
+        return taken == 1200, f"she has taken {taken} of 1200, and incomplete is {takings['incomplete']}"
+
+
 if __name__ == "__main__":
     main()
