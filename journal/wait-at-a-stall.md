@@ -56,5 +56,4 @@ The day begins while many links are still awake from the peak, and all its payme
   Reaching 200 MB needs one unsigned copy of each push for each link, in place of a circuit for each full node.
 - With the interval, the bytes and the losses, we estimate that this map allows about 4 s at the median at best.
 
-## At the real density
-**The question for a cluster:** with 400 phones a core, what does a sale wait for, and what does the busiest relay carry? The local machine is too busy to say.
+The [next attempts](sales-along-the-route.md) were made at the real density. The slow peak of seed 77213 did not come back in four runs there.
