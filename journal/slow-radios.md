@@ -63,7 +63,8 @@ So routed queries and circuits starved, and that silence started more floods. Ba
 
 - **Lanes.** Under 5 KB/s, a head start lasts two seconds.
   In simulated time a cell still waited 12 to 29 s behind urgent messages, inside QUIC, which sends what it holds by strict priority. With equal priorities on such a link it waits 4 s at the median. That came after the runs below.
-  One of those 30 links died, when it was filled straight after its handshake. That was not traced.
+- **Handshakes.** Nine of 500 such links died if they were filled straight after their handshake. The listener's confirmation had been lost, so the dialler went on repeating its flight, and the pacer had no room for anything else.
+  The listener's first report now ends that too, and none of the 500 dies. At first the new test had been changed to take a median, which hid this, and a review objected.
 - **Queues.** A device is overloaded while its queries wait for such a link with two seconds of queue. An overloaded node gives its circuit two minutes more to open.
 
 Each row is one run on a very busy machine. Before, three of four runs had not settled after 300 s.

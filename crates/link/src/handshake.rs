@@ -78,7 +78,8 @@ impl Flight {
     pub(crate) fn received(&mut self, now: Instant, connection: &Connection, datagram: &[u8]) -> bool {
         if connection.side().is_client() {
             let frames = connection.stats().frame_rx;
-            return frames.handshake_done == 0 && frames.stream == 0;
+            // The first may be lost, so a pacer's report will do. Repeats are not paced, and would starve a slow radio's data.
+            return frames.handshake_done == 0 && frames.stream == 0 && frames.datagram == 0;
         }
         if datagram.len() >= FLIGHT_BYTES && !self.datagrams.is_empty() {
             self.repeat_at = Some(now);

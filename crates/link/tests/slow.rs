@@ -62,7 +62,6 @@ fn a_listener_that_restarts_during_a_handshake_is_found_again() {
     }
 }
 
-/// A run of losses can hold up any one message, so this takes the median.
 #[test]
 fn urgent_messages_that_fill_a_slow_radio_hold_up_another_lane_only_for_seconds() {
     let waits = (0..21).map(|seed| {
@@ -73,6 +72,7 @@ fn urgent_messages_that_fill_a_slow_radio_hold_up_another_lane_only_for_seconds(
         rig.until(150.0, |rig| rig.sides[1].inbox.iter().any(|it| it.len() == 300)).unwrap_or(f64::INFINITY)
     });
     let mut waits = Vec::from_iter(waits);
+    assert!(waits[0] < 15.0, "{waits:.0?}");
     waits.sort_by(f64::total_cmp);
-    assert!(waits[10] < 8.0, "{waits:.0?}");
+    assert!(waits[10] < 8.0 && waits[20].is_finite(), "{waits:.0?}");
 }
