@@ -39,9 +39,11 @@ The row without roll-ups is [the earlier run](merge-with-phones.md#with-named-wi
 | Without roll-ups | 8,971 KB | 25 | 563 | 563 | 498 MB |
 | Seed 51877, sharing all cores | 7,308 KB | 28 | 503 | Not by 900: 48 of 63 gaps filled | 466 MB |
 | Seed 90412, on 12 cores ahead of the other work | 7,309 KB | 28 | **476** | Stopped at 580, with 22 filled | Not recorded |
+| Seed 33018, at a low priority beside all the tests | 7,308 KB | 28 | 552 | 900 | 468 MB |
 
 A gap's checkpoints take about 32 KB, so 2.0 MB follow where 1.66 MB were saved. They share the bridge with the finality of the returning valley, whose blocks the ledger is then anchoring.
-One gap took 2.8 s on a free link, and about 8 s beside that traffic.
+One gap took 2.8 s on a free link, and about 8 s beside that traffic. In the third run the valley was final after 765 s, as it was without roll-ups.
+The runs differ in the time after the last byte, which is all processor time.
 
 ### The floor, and where the time goes
 The bundle needs 397 s at the 18.4 KB/s that the link leaves for pieces, and reconciliation 8 s. **So the floor is 405 s** (calculated), and the aim of 410 s is out of reach.
