@@ -9,8 +9,10 @@ It prints each call's worst time of three, and exits with 1 if a page took over 
 """
 
 import csv
+import datetime
 import json
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -24,7 +26,7 @@ import rig
 
 PAGES = ["console", "session", "households", "households?find=amal", "households?find=a+village+5", "kiosks", "rounds"]
 PAGES += ["households?find=20000000", "programmes", "mints", "cash-outs", "closings", "debtors", "double-spends"]
-PAGES += ["forfeits", "standings", "staff", "books", "enrolments", "erasures"]
+PAGES += ["forfeits", "standings", "staff", "books", "enrolments", "erasures", "notice"]
 
 
 class Office:
@@ -46,12 +48,13 @@ class Office:
         self.start("node", "0", "all", "--listen", f"{rig.HOST}:0", "--ledger", self.ledger)
         self.wait("may_sign", True)
 
-    def call(self, path: str, body: object = None, label: str | None = None) -> bytes:
+    def call(self, path: str, body: object = None, label: str | None = None, method: str | None = None) -> bytes:
         token, address = ((self.data / name).read_text() for name in ("api-token", "api-address"))
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         began = time.monotonic()
-        with rig.HTTP.open(urllib.request.Request(f"http://{address}/v1/{path}", data, headers), timeout=900) as answer:
+        request = urllib.request.Request(f"http://{address}/v1/{path}", data, headers, method=method)
+        with rig.HTTP.open(request, timeout=900) as answer:
             answered: bytes = answer.read()
         if label:
             self.seconds[label] = max(self.seconds.get(label, 0), round(time.monotonic() - began, 3))
@@ -137,6 +140,22 @@ def measure_register(office: Office, addresses: list[str]) -> dict[str, bool]:
     }
 
 
+def pay_ahead(office: Office, file: bytes, household: str) -> bool:
+    """Sends a notice, and pays June's round ahead. Returns whether the answers tell that round from May's."""
+    notice = {"currency": "KES", "time_zone": "Africa/Nairobi", "first_limit": 500_000}
+    office.call("notice", notice, "signing a notice", "PUT")
+    day = datetime.date.today() + datetime.timedelta(30)
+    terms = f"programme=June&skip_faults=true&due_on={day}"
+    due = office.ask(f"grants/check?{terms}", file, "dry run ahead")["due"]["grants"]
+    office.call(f"grants?{terms}", file, "paying ahead")
+    office.wait("provisional", 0)
+    ahead = [office.ask(f"paid-ahead/{household}", label="page: an account's grants ahead") for _ in range(3)]
+    statement = office.call("export/statement.csv", label="statement with a round ahead")
+    office.call("export/balances.csv", label="closing balances with a round ahead")
+    office.call("recalls/check", {"before": 2**40}, "uncollected grants with a round ahead")
+    return 0 < due == statement.count(b",not-due,") and ahead[0]["grants"] == [{"cents": 5000, "due_on": str(day)}]
+
+
 def measure(office: Office, addresses: list[str]) -> list[str]:
     """Returns what was wrong."""
     office.start("ledger", "ledger", "ledger", "--listen", office.ledger)
@@ -172,6 +191,7 @@ def measure(office: Office, addresses: list[str]) -> list[str]:
         == batch["cents"]
         == office.ask("console")["money"]["redeemed"],
     }
+    checks["the round ahead"] = pay_ahead(office, file, re.findall(rb"kes1\w+", file)[0].decode())
     checks |= measure_register(office, addresses)
     return [what for what, is_right in checks.items() if not is_right]
 

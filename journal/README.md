@@ -84,6 +84,7 @@ These twelve decisions shape everything else.
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [carried-bundles](carried-bundles.md) | Light wallets flood requests, and relay a bundle only when it is asked for. |
 | | [notice](notice.md) | One signed record spreads from neighbour to neighbour, and changes only advice. |
+| | [grants-paid-ahead](grants-paid-ahead.md) | A grant is final when it is signed, and only its payee's wallet keeps to its due date. |
 | | [boat-files](boat-files.md) | A file has all that follows one checkpoint, under names that are no guesses, and catches nobody up. |
 | | [kiosks-by-the-uplink](kiosks-by-the-uplink.md) | The agency asks each kiosk for its health and the next page of its list, and the ledger relays one answer. |
 | | [erasure](erasure.md) | An erased household leaves keyed hashes in a tombstone, which its kiosk keeps too. |

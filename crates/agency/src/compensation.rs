@@ -10,6 +10,7 @@ use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice,
 use kestrel_wallet::succession::{Stop, StoppedPhones};
 use serde::{Deserialize, Serialize};
 
+use crate::paid_ahead::NotDue;
 use crate::{Caps, Forfeit, sum};
 
 /// Unless a person sets a budget, it is this fraction of the money that the agency has issued.
@@ -27,6 +28,8 @@ pub struct Terms {
     /// Sends of closed accounts that are to be repaid in full, whatever the cap. If somebody else is the heir, she is
     /// given the money and her wallet repays them, since two payers could not be kept from both paying.
     pub approved: BTreeSet<BlockId>,
+    /// The time for [`Case::not_due`], in minutes since 1970.
+    pub today: u32,
 }
 
 /// One closed account. All figures are in cents.
@@ -36,6 +39,8 @@ pub struct Case {
     pub account: Address,
     /// What the ledger has forwarded from it to the agency, or through heirs, less what those heirs' own debts take.
     pub inherited: u64,
+    /// What the ledger has forwarded from it in grants that were paid ahead, and are not due yet.
+    pub not_due: u64,
     /// How much more the agency pays for it without an approval.
     pub cap: u64,
     /// What the agency has paid for it.
@@ -94,7 +99,8 @@ impl Plan {
             plan.payments.extend(repayments.iter().filter_map(|debt| estate.payment(lattice, debt)));
             if due > 0 || estate.paid > 0 {
                 let Estate { inherited, cap, paid, .. } = estate;
-                plan.cases.push(Case { account: address, inherited, cap, paid, due, payable });
+                let not_due = NotDue::cents_forwarded_from(lattice, account, terms.today);
+                plan.cases.push(Case { account: address, inherited, not_due, cap, paid, due, payable });
             }
         }
         for forfeit in Forfeit::all(lattice).into_iter().filter(|forfeit| is_chosen(&forfeit.send.account)) {

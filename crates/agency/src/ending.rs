@@ -7,6 +7,7 @@ use kestrel_wallet::names::{AgencyPayment, PaymentName, sure_balance};
 
 use crate::books::{Books, Error};
 use crate::grants::Kind;
+use crate::paid_ahead::NotDue;
 use crate::spreadsheet::{self, Spreadsheet};
 
 /// The agency's final grants to one account that its phone has not claimed.
@@ -14,7 +15,7 @@ use crate::spreadsheet::{self, Spreadsheet};
 pub struct Uncollected {
     /// Their sum.
     pub cents: u64,
-    /// When the latest was paid, in seconds since 1970.
+    /// When the latest was paid or falls due, in seconds since 1970.
     pub latest: u64,
 }
 
@@ -29,6 +30,8 @@ pub struct ClosingBalance {
     pub provisional: u64,
     /// The final grants, payments and inheritances that it has not claimed.
     pub uncollected: u64,
+    /// The part of that which is paid ahead, and is not due.
+    pub not_due: u64,
     /// `closed`, `unused` if it has done nothing since it was opened, or `open`.
     pub state: &'static str,
 }
@@ -45,7 +48,7 @@ pub fn uncollected(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Acct, Uncolle
         {
             let account = accounts.entry(to).or_default();
             account.cents = account.cents.saturating_add(lattice.moved(at));
-            account.latest = account.latest.max(u64::from(minute) * 60);
+            account.latest = account.latest.max(u64::from(minute.max(lattice.due(at).unwrap_or(0))) * 60);
         }
     }
     accounts
@@ -54,12 +57,16 @@ pub fn uncollected(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Acct, Uncolle
 /// The accounts that can be closed to get their grants back, with the cents of each.
 ///
 /// A closing takes everything. So these have done nothing since they were opened, have been paid nothing but grants, and
-/// none since `before`. One that has spent its grant out of reach is [compensated](crate::compensation) from what comes back.
-pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<Address, u64> {
+/// none since `before`. None has a grant that is not due `today`. One that has spent its grant out of reach is [compensated](crate::compensation) from what comes back.
+pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64, today: u32) -> BTreeMap<Address, u64> {
     let agency = lattice.account(&lattice.network().agency_address());
     let mut in_use = BTreeSet::new();
     for at in lattice.unclaimed_sends() {
-        if Some(lattice.fields(at).account) != agency || !lattice.status(at).is_final || !is_grant(lattice, at) {
+        if Some(lattice.fields(at).account) != agency
+            || !lattice.status(at).is_final
+            || !is_grant(lattice, at)
+            || NotDue::of(lattice, at, today).is_some()
+        {
             in_use.extend(AgencyPayment::at(lattice, at).map(|payment| payment.to));
         }
     }
@@ -85,12 +92,17 @@ pub(crate) fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> boo
 }
 
 /// Every account but the agency's, in one turn, so that the balances add up to the totals of that moment.
-pub fn closing_balances(lattice: &Lattice<impl BlockStore>) -> Vec<ClosingBalance> {
-    let (mut uncollected, mut on_its_way) = (BTreeMap::<_, u64>::new(), BTreeMap::new());
+pub fn closing_balances(lattice: &Lattice<impl BlockStore>, today: u32) -> Vec<ClosingBalance> {
+    let [mut uncollected, mut not_due, mut on_its_way] = <[BTreeMap<Acct, u64>; 3]>::default();
     for at in lattice.unclaimed_sends() {
         if let kestrel_lattice::LocalBody::Send { to, .. } = lattice.fields(at).body {
             let sums = if lattice.status(at).is_final { &mut uncollected } else { &mut on_its_way };
             *sums.entry(to).or_default() += lattice.moved(at);
+            if let Some(grant) = NotDue::of(lattice, at, today)
+                && lattice.status(at).is_final
+            {
+                *not_due.entry(to).or_default() += grant.cents;
+            }
         }
     }
     let agency = lattice.network().agency_address();
@@ -101,10 +113,10 @@ pub fn closing_balances(lattice: &Lattice<impl BlockStore>) -> Vec<ClosingBalanc
             1 => "unused",
             _ => "open",
         };
-        let [uncollected, on_its_way] =
-            [&uncollected, &on_its_way].map(|sums| sums.get(&account).copied().unwrap_or(0));
+        let [uncollected, not_due, on_its_way] =
+            [&uncollected, &not_due, &on_its_way].map(|sums| sums.get(&account).copied().unwrap_or(0));
         let (address, provisional) = (lattice.address(account), lattice.balance(account) - settled + on_its_way);
-        ClosingBalance { address, settled, provisional, uncollected, state }
+        ClosingBalance { address, settled, provisional, uncollected, not_due, state }
     };
     let accounts = (0..lattice.store().addresses()).map(Acct).filter(|account| lattice.height(*account) > 0);
     accounts.map(balance).filter(|balance| balance.address != agency).collect()
@@ -122,15 +134,18 @@ pub fn balances_report(books: &Books, balances: &[ClosingBalance], time: u64) ->
         ("uncollected", "#value+uncollected"),
         ("currency", "#currency+code"),
         ("date", "#date"),
+        ("not_due", "#value+not_due"),
     ]);
     let (currency, date, _reading) = (books.currency()?, spreadsheet::date(time), books.one_moment()?);
     for balance in balances {
         let details = books.details(&balance.address)?.unwrap_or_default();
         let (address, state) = (balance.address.to_string(), balance.state.to_owned());
         let amounts = [balance.settled, balance.provisional, balance.uncollected].map(spreadsheet::amount);
-        sheet.row(
-            [&details.name, &details.place, &address, &state].into_iter().chain(&amounts).chain([&currency, &date]),
-        );
+        sheet.row([&details.name, &details.place, &address, &state].into_iter().chain(&amounts).chain([
+            &currency,
+            &date,
+            &spreadsheet::amount(balance.not_due),
+        ]));
     }
     Ok(sheet.finish())
 }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use jiff::tz::TimeZone;
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::books::{Books, Error, RoundRow};
 use crate::grants::{Fault, Kind};
+use crate::paid_ahead::day_of;
 use crate::returns::LastReturns;
 use crate::spreadsheet::{self, Spreadsheet};
 
@@ -21,7 +23,9 @@ pub struct PaidGrant {
     pub amount: Amount,
     /// The agency's clock, in seconds since 1970.
     pub time: u64,
-    /// `sent` until it is final, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
+    /// If it is paid ahead, the minute in which its day begins.
+    pub due: Option<u32>,
+    /// `sent` until it is final, then `not-due` until any due date, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
     /// ledger has passed it to a closed account's heir, `taken-back` if that heir is the agency, `given-back` once
     /// the agency has [returned](crate::returns) that account's balance, and `unfunded` or `rejected` if it has failed.
     pub state: &'static str,
@@ -30,11 +34,16 @@ pub struct PaidGrant {
 impl PaidGrant {
     /// How this payment stands.
     pub fn of(record: &AgencyRecord<impl BlockStore>, payment: &AgencyPayment) -> Self {
-        Self::with_returns(record.lattice, &LastReturns::of(record, [payment.to]), payment)
+        Self::with_returns(record.lattice, &LastReturns::of(record, [payment.to]), payment, record.owner.today())
     }
 
     /// The same for a caller that has no record.
-    pub fn with_returns(lattice: &Lattice<impl BlockStore>, returns: &LastReturns, payment: &AgencyPayment) -> Self {
+    pub fn with_returns(
+        lattice: &Lattice<impl BlockStore>,
+        returns: &LastReturns,
+        payment: &AgencyPayment,
+        today: u32,
+    ) -> Self {
         let status = lattice.status(payment.at);
         let is_agency = |account| lattice.address(account) == lattice.network().agency_address();
         let is_closed_to_agency = lattice.heir(payment.to).is_some_and(is_agency);
@@ -44,11 +53,17 @@ impl PaidGrant {
             (None, Some(claim)) if lattice.is_past_close(claim) && is_closed_to_agency => TAKEN_BACK,
             (None, Some(claim)) if lattice.is_past_close(claim) => "forwarded",
             (None, Some(_)) => "collected",
+            (None, None) if status.is_final && payment.due > Some(today) => "not-due",
             (None, None) if status.is_final => "uncollected",
             (None, None) => "sent",
         };
         let time = u64::from(payment.minute.unwrap_or(0)) * 60;
-        Self { id: lattice.id(payment.at), amount: payment.amount, time, state }
+        Self { id: lattice.id(payment.at), amount: payment.amount, time, due: payment.due, state }
+    }
+
+    /// The day on which it falls due there, if it is paid ahead.
+    pub fn due_on(&self, zone: &TimeZone) -> Option<String> {
+        self.due.map(|minute| day_of(minute, zone))
     }
 
     /// The cents that have come back to the agency: all of it, or none.
@@ -105,6 +120,7 @@ pub fn round_report(
     books: &Books,
     programme: &str,
     rows: &[RoundRow],
+    zone: &TimeZone,
     state_of: impl Fn(u64) -> RowState,
 ) -> Result<Vec<u8>, Error> {
     let mut sheet = Spreadsheet::new(&[
@@ -120,11 +136,13 @@ pub fn round_report(
         ("reason", "#status+reason"),
         ("date", "#date"),
         ("payment", "#meta+payment"),
+        ("due_on", "#date+due"),
     ]);
     let (currency, _reading) = (books.currency()?, books.one_moment()?);
     for RoundRow { line, grant, reference, fault } in rows {
         let details = grant.map(|(address, _)| books.details(&address)).transpose()?.flatten().unwrap_or_default();
         let (address, amount) = grant.map(|(to, amount)| (to.to_string(), spreadsheet::amount(amount.cents()))).unzip();
+        let due_on = state_of(*line).ok().and_then(|paid| paid.due_on(zone)).unwrap_or_default();
         let (state, reason, date, id) = match state_of(*line) {
             Ok(paid) => (paid.state, "", spreadsheet::date(paid.time), paid.id.to_string()),
             Err(now) => {
@@ -133,7 +151,7 @@ pub fn round_report(
         };
         let (line, address, amount) = (line.to_string(), address.unwrap_or_default(), amount.unwrap_or_default());
         let household = [programme, &line, reference, &details.name, &details.place, &address];
-        sheet.row(household.into_iter().chain([&amount, &currency, state, reason, &date, &id]));
+        sheet.row(household.into_iter().chain([&amount, &currency, state, reason, &date, &id, &due_on]));
     }
     Ok(sheet.finish())
 }

@@ -35,6 +35,7 @@ mod grant_states;
 pub mod grants;
 mod losses;
 mod money;
+pub mod paid_ahead;
 mod payments;
 mod postings;
 pub mod range;

@@ -66,6 +66,7 @@ impl UsedAccount {
             name,
             order: Order { request, to: heir, amount: Amount::try_from(self.balance()).ok()?, minute },
             for_send: None,
+            due: None,
         })
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use jiff::tz::TimeZone;
 use kestrel_lattice::{Address, BlockStore, Lattice, Purpose};
 use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
@@ -23,6 +24,7 @@ pub struct Statement {
     has_names: bool,
     key: NameKey,
     returns: LastReturns,
+    today: u32,
 }
 
 /// One grant in it.
@@ -39,7 +41,7 @@ impl Statement {
         let (lattice, key) = (record.lattice, record.owner.name_key());
         let agency = lattice.account(&lattice.network().agency_address());
         let blocks = 0..agency.map_or(0, |agency| lattice.anchored(agency));
-        Self { period, blocks, has_names: false, key, returns: LastReturns::all(record) }
+        Self { period, blocks, has_names: false, key, returns: LastReturns::all(record), today: record.owner.today() }
     }
 
     /// The grants among the next `most` blocks. None after the last.
@@ -55,8 +57,10 @@ impl Statement {
                 None => !self.has_names && Purpose::is_ordinary(lattice.purpose(at)),
             };
             if is_grant && payment.minute.is_some_and(|minute| self.period.contains(&(u64::from(minute) * 60))) {
-                let (payee, grant) =
-                    (lattice.address(payment.to), PaidGrant::with_returns(lattice, &self.returns, &payment));
+                let (payee, grant) = (
+                    lattice.address(payment.to),
+                    PaidGrant::with_returns(lattice, &self.returns, &payment, self.today),
+                );
                 rows.push(StatementRow { series, payee, grant });
             }
         }
@@ -78,12 +82,13 @@ impl Statement {
             ("state", "#status"),
             ("payment", "#meta+payment"),
             ("taken_back", "#value+returned"),
+            ("due_on", "#date+due"),
         ];
         Spreadsheet::new(&columns).finish()
     }
 
     /// The lines of these rows.
-    pub fn lines(books: &Books, rows: &[StatementRow]) -> Result<Vec<u8>, Error> {
+    pub fn lines(books: &Books, rows: &[StatementRow], zone: &TimeZone) -> Result<Vec<u8>, Error> {
         let (catalogue, currency, _reading) = (books.catalogue()?, books.currency()?, books.one_moment()?);
         let (mut sheet, mut programmes) = (Spreadsheet::continued(), BTreeMap::new());
         for StatementRow { series, payee, grant } in rows {
@@ -108,6 +113,7 @@ impl Statement {
                 grant.state,
                 &id,
                 &spreadsheet::amount(grant.taken_back()),
+                &grant.due_on(zone).unwrap_or_default(),
             ]);
         }
         Ok(sheet.finish())

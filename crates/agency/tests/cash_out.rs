@@ -154,8 +154,8 @@ fn a_grant_is_taken_back_only_from_an_account_that_nobody_uses() {
     town.send(4, 2, 5);
     town.anchor();
     town.send(0, 3, 20);
-    assert_eq!(Vec::from_iter(recallable(&town.lattice, u64::MAX)), [(town.heads[1].account, 20)]);
-    assert!(recallable(&town.lattice, 0).is_empty());
+    assert_eq!(Vec::from_iter(recallable(&town.lattice, u64::MAX, 0)), [(town.heads[1].account, 20)]);
+    assert!(recallable(&town.lattice, 0, 0).is_empty());
 }
 
 /// No repayment counts for a named send, so the agency's wallet would top it up until the reserve was empty.
@@ -172,4 +172,25 @@ fn the_agencys_wallet_tops_up_no_named_send() {
     assert_eq!(town.lattice.moved(town.at(&retirement)), 0);
     let liabilities = Debts::new(&town.lattice).liabilities(town.account(0));
     assert_eq!(Vec::from_iter(liabilities.iter().map(|it| (it.send, it.due))), [(unnamed, 5)]);
+}
+
+#[test]
+fn a_grant_that_is_paid_ahead_is_not_taken_back_until_it_has_been_due_for_as_long_as_any_other() {
+    let mut town = Town::new(&[0, 0, 50]);
+    let [waiting, other] = [1, 2].map(|account| town.heads[account].account);
+    town.sign(0, kestrel_lattice::fixture::mint(100));
+    town.sign(0, kestrel_lattice::fixture::send(waiting, 30).with_due(Some(900)));
+    town.send(0, 1, 20);
+    town.send(0, 2, 20);
+    town.anchor();
+    let recalled =
+        |before_minute: u64, today| Vec::from_iter(recallable(&town.lattice, 60 * before_minute, today).into_keys());
+    assert_eq!([recalled(5000, 899), recalled(900, 2000)], [[other]; 2]);
+    assert!(recalled(901, 2000).contains(&waiting));
+
+    let not_due = |today| {
+        let balances = kestrel_agency::ending::closing_balances(&town.lattice, today);
+        balances.iter().find(|it| it.address == waiting).map(|it| (it.uncollected, it.not_due))
+    };
+    assert_eq!([not_due(899), not_due(900)], [Some((50, 30)), Some((50, 0))]);
 }

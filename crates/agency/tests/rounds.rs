@@ -27,6 +27,8 @@ struct Agency {
     kiosk_payments: KioskPayments,
     /// The terms of the last check.
     round: Option<Round>,
+    /// The due date of its next rounds.
+    due: Option<u32>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -49,6 +51,7 @@ impl Agency {
             reasons: Vec::new(),
             kiosk_payments: KioskPayments::default(),
             round: None,
+            due: None,
             town,
         }
     }
@@ -87,6 +90,7 @@ impl Agency {
             median: None,
             repeated: Repeated::default(),
             minute: 0,
+            due: self.due,
         };
         if self.looks_for_mistakes {
             round.median = Median::of(&file.grants);
@@ -178,14 +182,14 @@ fn empty_log(town: &Town) -> Owner {
     Owner::open(town.keys[0].clone(), &town.fixture.network, Vec::new(), true, Default::default())
 }
 
-fn body(NamedOrder { name, order, .. }: &NamedOrder) -> Body {
+fn body(NamedOrder { name, order, due, .. }: &NamedOrder) -> Body {
     Body::Send {
         to: order.to,
         amount: order.amount,
         minute: 0,
         purpose: Some(Box::new(Purpose::Name((*name).into()))),
         tag: None,
-        due: None,
+        due: *due,
     }
 }
 
@@ -573,6 +577,21 @@ fn a_file_that_another_programme_has_just_paid_stays_held_back_when_its_other_ro
     assert_eq!(agency.pay(file, ""), run(&[4], &[], &[(2, Fault::Repeat), (3, Fault::Repeat)]));
     assert_eq!(agency.pay(file, "2"), run(&[2], &[4], &[(3, Fault::Repeat)]));
     assert_eq!(agency.pay(file, ""), run(&[], &[2, 4], &[(3, Fault::Repeat)]));
+}
+
+#[test]
+fn a_round_that_is_paid_ahead_repeats_only_the_rounds_of_the_week_in_which_it_falls_due() {
+    let (mut agency, file, day) = (Agency::new(), "{1},50, {2},50,", 24 * 60);
+    agency.looks_for_mistakes = true;
+    for (programme, due) in [("May", None), ("June", Some(30 * day)), ("July", Some(60 * day))] {
+        agency.due = due;
+        let (outcome, orders) = agency.check(programme, file, "");
+        assert_eq!((outcome, orders[0].due), (run(&[2, 3], &[], &[]), due));
+        orders.iter().for_each(|order| agency.sign_named(order));
+    }
+    agency.due = Some(33 * day);
+    assert_eq!(agency.check("Rice", file, "").0, run(&[], &[], &[(2, Fault::Repeat), (3, Fault::Repeat)]));
+    assert_eq!(agency.check("June", file, "").0, run(&[], &[2, 3], &[]));
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod notes;
 mod notice;
 mod own_chain;
 mod refunds;
+mod paid_ahead;
 mod rig;
 mod roots;
 mod sales;

@@ -140,7 +140,8 @@ fn the_operators_guide_works_as_it_is_written() {
     machine.start(guide.lines().find(|line| line.starts_with("kestrel ledger")).unwrap().trim_end_matches('&'));
     assert_eq!(machine.get("relief/ledger", "console")["gateways"].as_array().unwrap().len(), 2);
     PATIENCE.until(|| machine.attempt(pay).is_ok());
-    PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
+    PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["unclaimed"] == 700 + 5000);
+    assert!(machine.run("kestrel balance --data phone").contains("not due            50.00"));
 }
 
 #[test]

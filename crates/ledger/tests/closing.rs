@@ -1,6 +1,7 @@
 //! The ledger closes accounts on the agency's order, and forwards their money.
 
 mod circles;
+mod due_dates;
 mod latest_order;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};

@@ -58,6 +58,8 @@ pub struct Statement {
     /// Her latest lost sends that their payees have waived.
     #[serde(deserialize_with = "at_most::<_, _, MOST_WAIVED>")]
     pub waived: Vec<BlockId>,
+    /// The latest due date of her unclaimed grants that a certified node's own clock has reached. Her clock may be in 1970.
+    pub due_by: Option<u32>,
 }
 
 /// A branch that has lost.
@@ -111,6 +113,7 @@ impl Statement {
         }
 
         let statement = Self {
+            due_by: None,
             lost_branches: lost_branches(lattice, account),
             liabilities,
             held_back: debts.held_back(account),

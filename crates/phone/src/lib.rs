@@ -72,4 +72,4 @@ pub use peers::{PeerError, Peers};
 pub use restore::fetch_voucher;
 pub use start::{Config, Recovered, Running, StartError};
 pub use text::{DIRECTIONS, STAGES, Text};
-pub use view::{FinalityWait, HistoryEntry, Light, Money, PaymentNote, Summary};
+pub use view::{FinalityWait, HistoryEntry, Light, Money, PaidAhead, PaymentNote, Summary};

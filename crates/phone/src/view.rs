@@ -92,8 +92,20 @@ pub struct Summary {
     pub storage_full: bool,
     /// Whether the ledger has contradicted itself.
     pub equivocation: bool,
+    /// The grants that are hers and are not due, the earliest first. Each joins her balance on its day.
+    pub paid_ahead: Vec<PaidAhead>,
     /// The agency's latest notice, if this device has one.
     pub notice: Option<Notice>,
+}
+
+/// A grant that is not due.
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
+#[schema(as = GrantPaidAhead)]
+pub struct PaidAhead {
+    /// In cents.
+    pub amount: u64,
+    /// When its day begins, in seconds since 1970.
+    pub due_at: u64,
 }
 
 /// What a light wallet can reach.
@@ -128,7 +140,7 @@ pub struct Money {
     pub safe: u64,
     /// The rest of the balance.
     pub provisional: u64,
-    /// Paid to the owner, and not yet in the balance. Payments that are `withheld` are left out.
+    /// Paid to the owner, and not yet in the balance. Payments that are `withheld` or not due are left out.
     pub unclaimed: u64,
     /// What flips have taken from her, less what was recovered or repaid. Setting the limit writes off the part that is final.
     pub lost: u64,
@@ -235,6 +247,8 @@ pub struct HistoryEntry {
     /// Whether the advice is `risky`, and a restored wallet cannot tell if this payment is within the limit, since it lacks the
     /// amount of an earlier sale. That lasts until the sale comes back, or the owner overrules the wait for it and sets her limit.
     pub lacks_a_sale: bool,
+    /// If it is a grant that the wallet leaves unclaimed until its day, when that begins, in seconds since 1970.
+    pub due_at: Option<u64>,
     /// Whether it arrived after the `last_selling_day` of the agency's notice. It is then `risky`, even once it is final.
     pub after_last_day: bool,
     /// Whether `payer_standing` is anything but `good`.
@@ -417,6 +431,12 @@ impl<'a> View<'a> {
             debts: self.page.debts().count(),
             storage_full: device.is_storage_full(),
             equivocation: account.is_disputed,
+            paid_ahead: self
+                .page
+                .paid_ahead()
+                .into_iter()
+                .map(|(date, amount)| PaidAhead { amount, due_at: u64::from(date) * 60 })
+                .collect(),
             notice: Notice::of(device),
         }
     }
@@ -493,6 +513,7 @@ impl<'a> View<'a> {
             awaits_finality: row.awaits_finality,
             finality_wait: if row.awaits_finality { self.finality_wait(&id) } else { None },
             lacks_a_sale: row.lacks_a_sale,
+            due_at: row.awaited_date.map(seconds),
             after_last_day: row.is_after_last_day,
             payer_forked: state.payer_flag.is_some(),
             payer_standing: Flag::name_or_good(state.payer_flag),

@@ -11,6 +11,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_sync::{Clock, Meter, Timer};
 
 use crate::advice::{Basis, Doubts, Reach, Waits};
+use crate::due_dates::NotDue;
 use crate::provenance::Origin;
 use crate::{Check, Trace, View};
 
@@ -22,7 +23,7 @@ const FEW_WITHHELD: usize = 16;
 /// claimed no faster than a radio link can carry the claims.
 const BURST: u32 = 2048;
 
-/// The sends to her that move money and are unclaimed. Each is in one of the three sets.
+/// The sends to her that move money and are unclaimed. Each is in one of the three sets, or is not due.
 pub(crate) struct Claims {
     untraced: BTreeSet<BlockId>,
     due: BTreeSet<BlockId>,
@@ -36,6 +37,7 @@ pub(crate) struct Claims {
     rate: Meter,
     pub waits: Waits,
     pub doubts: Doubts,
+    pub not_due: NotDue,
 }
 
 impl Claims {
@@ -50,6 +52,7 @@ impl Claims {
             rate: Meter::new(BURST, Timer::ClaimRefill.period()),
             waits: Waits::default(),
             doubts: Doubts::default(),
+            not_due: NotDue::default(),
         }
     }
 
@@ -66,6 +69,10 @@ impl Claims {
     /// Whether she has traced this send, and found it too risky to claim.
     pub fn is_withheld(&self, send: &BlockId) -> bool {
         self.withheld.contains(send)
+    }
+
+    fn is_listed(&self, send: &BlockId) -> bool {
+        self.is_due(send) || self.is_withheld(send) || self.untraced.contains(send)
     }
 
     /// See [`Waits::poll`].
@@ -106,12 +113,17 @@ impl Claims {
     /// Traces the sends that are new, and the others again if something has changed.
     pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
         for send in new {
-            if !self.is_due(&send) && !self.is_withheld(&send) && !self.untraced.contains(&send) {
+            if !self.is_listed(&send) && !self.not_due.contains(&send) {
                 self.waits.begin(clock, send);
             }
             self.due.remove(&send);
             self.withheld.remove(&send);
             self.untraced.insert(send);
+        }
+        for send in self.not_due.released(clock, view) {
+            if !self.is_listed(&send) {
+                self.untraced.insert(send);
+            }
         }
         let revision = view.revision() + u64::from(!self.waits.has_just_started());
         if self.due_as_of != revision {
@@ -129,7 +141,7 @@ impl Claims {
         }
 
         for send in self.take_turns() {
-            if !is_claimable(view, &send) {
+            if !is_claimable(view, &send) || self.not_due.keep_back(clock, view, send) {
                 continue;
             }
             if view.is_payer_far_ahead(&send) || view.awaits_finality(&send) {

@@ -30,6 +30,7 @@ pub mod advice;
 pub mod cash_out;
 mod claims;
 pub mod contest;
+mod due_dates;
 pub mod full;
 pub mod gates;
 pub mod history;
@@ -53,6 +54,7 @@ pub mod takings;
 mod view;
 mod witness;
 
+pub use due_dates::DueDate;
 pub use identity::{Credential, Identity};
 pub use log::{LogEntry, Loss};
 pub use message::{HeadReply, Keep, Message, Receipt};

@@ -69,17 +69,19 @@ pub struct NamedOrder {
     pub order: Order,
     /// What it makes good, if it is a grant for a send. Its name is then [`PaymentName::for_send`].
     pub for_send: Option<GrantForSend>,
+    /// For a grant that is paid ahead, the minute in which its day begins. That is no part of its name.
+    pub due: Option<u32>,
 }
 
 impl NamedOrder {
     /// One that carries its name.
     pub fn new(name: PaymentName, order: Order) -> Self {
-        Self { name, order, for_send: None }
+        Self { name, order, for_send: None, due: None }
     }
 
     /// A grant for a send.
     pub fn for_send(grant: GrantForSend, order: Order) -> Self {
-        Self { name: PaymentName::for_send(&grant.send), order, for_send: Some(grant) }
+        Self { name: PaymentName::for_send(&grant.send), order, for_send: Some(grant), due: None }
     }
 }
 
@@ -94,6 +96,8 @@ pub struct SeriesTotal {
     pub last_seq: u32,
     /// Its minute. A mint has none.
     pub last_minute: Option<u32>,
+    /// The due date of the last that has one.
+    pub last_due: Option<u32>,
     /// The highest [`PaymentName::approved`].
     pub most_approved: u32,
 }
@@ -142,6 +146,8 @@ pub struct AgencyPayment {
     pub name: Option<PaymentName>,
     /// See [`NamedOrder::for_send`].
     pub for_send: Option<GrantForSend>,
+    /// See [`NamedOrder::due`].
+    pub due: Option<u32>,
 }
 
 impl AgencyPayment {
@@ -158,13 +164,14 @@ impl AgencyPayment {
             LocalBody::Mint { amount, .. } => (fields.account, amount, None),
             _ => return None,
         };
-        let purpose = lattice.purpose(at);
+        let whole = lattice.store().whole(at).map(|block| block.body);
+        let (purpose, due) = (whole.as_ref().and_then(Body::purpose), whole.as_ref().and_then(Body::due));
         let for_send = GrantForSend::of(minute.unwrap_or(0), purpose);
         let name = match purpose {
             Some(Purpose::Name(name)) => Some(name.into()),
             _ => for_send.map(|grant| PaymentName::for_send(&grant.send)),
         };
-        Some(Self { at, seq: fields.seq, to, amount, minute, name, for_send })
+        Some(Self { at, seq: fields.seq, to, amount, minute, name, for_send, due })
     }
 }
 
@@ -182,7 +189,7 @@ impl NameIndex {
             return grant.body(to, amount, minute);
         }
         let is_mint = to == lattice.network().agency_address() && named.name.series.0[0] != LOST_PHONE;
-        let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute) };
+        let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute).with_due(named.due) };
         body.with_purpose(Purpose::Name(self.name_on_chain(lattice, named)))
     }
 
@@ -244,7 +251,7 @@ impl NameIndex {
     /// The order that signs the next lost payment again.
     pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>, closings: &OrderedClosings) -> Option<NamedOrder> {
         while let Some(&(at, fork_seq)) = self.lost.front() {
-            if let Some(AgencyPayment { to, amount, minute, name: Some(name), for_send, .. }) =
+            if let Some(AgencyPayment { to, amount, minute, name: Some(name), for_send, due, .. }) =
                 self.payment(lattice, at)
                 && self.find(to, &name).is_none()
                 && !self.has_returned_elsewhere(&name)
@@ -257,6 +264,7 @@ impl NameIndex {
                     name,
                     order: Order { request: repeat_key(&name, &to), to, amount, minute },
                     for_send,
+                    due,
                 });
             }
             self.lost.pop_front();
@@ -339,6 +347,7 @@ impl NameIndex {
             cents: series.total.cents.saturating_add(payment.amount.cents()),
             last_seq: payment.seq,
             last_minute: series.total.last_minute.max(payment.minute),
+            last_due: payment.due.or(series.total.last_due),
             most_approved: series.total.most_approved.max(name.approved),
         };
     }

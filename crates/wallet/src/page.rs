@@ -105,6 +105,8 @@ pub struct Row {
     pub lacks_a_sale: bool,
     /// See [`Facts::is_after_last_day`].
     pub is_after_last_day: bool,
+    /// See [`Owner::awaited_date`].
+    pub awaited_date: Option<u32>,
 }
 
 /// How a purchase from the owner stands that has lost for good.
@@ -179,6 +181,11 @@ impl<'a> Page<'a> {
     /// See [`Owner::debts`].
     pub fn debts(&self) -> impl Iterator<Item = &Liability> {
         self.owner.debts()
+    }
+
+    /// See [`Owner::paid_ahead`]. A closed account's have gone to its heir.
+    pub fn paid_ahead(&self) -> Vec<(u32, u64)> {
+        if self.view.own_flag() == Some(Flag::Closed) { Vec::new() } else { self.owner.paid_ahead(&*self.view) }
     }
 
     /// See [`Owner::paid_alike`].
@@ -284,6 +291,11 @@ impl<'a> Page<'a> {
             lacks_a_sale: matches!(advice, Some((_, Advice::Risky)))
                 && !state.status.is_final
                 && !self.unknown_sales.is_empty(),
+            awaited_date: if direction == Direction::In && !state.claimed {
+                self.owner.awaited_date(&*self.view, &id)
+            } else {
+                None
+            },
             is_after_last_day: advice.is_some() && self.is_after_last_day(&id, &state),
         }
     }

@@ -1,6 +1,7 @@
 //! A file that has just been paid under another programme's name, or by an earlier version, whose payments name no programme.
 //!
 //! It may as well be the next round of a weekly programme. Only a person can tell, so the rows that match are held back.
+//! A round that is paid ahead counts as paid on its due date.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub struct Repeated {
     /// None stands for an earlier version.
     payers: Vec<Option<Series>>,
     minute: u32,
+    due: Option<u32>,
 }
 
 impl Repeated {
@@ -32,10 +34,13 @@ impl Repeated {
 
     /// The rows that the round's programme has paid count too, so paying some of a file ends no hold on the others.
     pub fn find(record: &AgencyRecord<impl BlockStore>, round: &Round, sample: &[(Address, Amount)]) -> Self {
-        let mut repeated = Self { payers: Vec::new(), minute: round.minute };
+        let mut repeated = Self { payers: Vec::new(), minute: round.minute, due: round.due };
         let sample = Vec::from_iter(sample.iter().filter(|(to, _)| record.lattice.enrolled(to).is_some()));
         let mut others = record.totals();
-        others.retain(|series, total| Kind::Programme.includes(series) && repeated.is_recent(total.last_minute));
+        others.retain(|series, total| {
+            Kind::Programme.includes(series)
+                && (total.last_due.is_some() || repeated.is_recent(total.last_minute, None))
+        });
         others.remove(&round.programme.series());
         for payer in others.into_keys().map(Some).chain([None]) {
             let matches =
@@ -66,14 +71,18 @@ impl Repeated {
         to: &Address,
         amount: Amount,
     ) -> bool {
-        let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute);
+        let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute, paid.due);
         Succession::of(record.lattice, closings, to).others.iter().chain([to]).any(|account| match payer {
             Some(series) => record.payments(&series, account).into_values().any(is_alike),
             None => record.unnamed_payments(account).any(is_alike),
         })
     }
 
-    fn is_recent(&self, minute: Option<u32>) -> bool {
-        minute.is_some_and(|minute| self.minute.saturating_sub(minute) < RECENT_MINUTES)
+    fn is_recent(&self, minute: Option<u32>, due: Option<u32>) -> bool {
+        let ours = self.due.unwrap_or(self.minute);
+        match due {
+            Some(due) => ours.abs_diff(due) < RECENT_MINUTES,
+            None => minute.is_some_and(|minute| ours.saturating_sub(minute) < RECENT_MINUTES),
+        }
     }
 }

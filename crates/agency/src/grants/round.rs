@@ -53,6 +53,8 @@ pub struct Round {
     pub repeated: Repeated,
     /// This device's clock.
     pub minute: u32,
+    /// See [`NamedOrder::due`]. A grant for a send is due at once.
+    pub due: Option<u32>,
 }
 
 /// What to do with a row.
@@ -129,7 +131,7 @@ impl Round {
         let approved = (payments.len() + due.len()) as u32 | if self.is_screened { SCREENED } else { 0 };
         for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
             let name = PaymentName { series: self.programme.series(), ordinal, approved };
-            outcomes.push((row, Outcome::Due(NamedOrder::new(name, self.order(row)))));
+            outcomes.push((row, Outcome::Due(NamedOrder { due: self.due, ..NamedOrder::new(name, self.order(row)) })));
         }
         outcomes
     }

@@ -24,5 +24,5 @@ fn a_recall_leaves_an_heir_who_has_yet_to_collect_a_reimbursement() {
     assert_eq!(pay_plan(&mut town, &approving([loser])), 30);
     town.anchor();
     assert_eq!(town.lattice.height(town.account(6)), 1);
-    assert!(recallable(&town.lattice, 1).is_empty());
+    assert!(recallable(&town.lattice, 1, 0).is_empty());
 }

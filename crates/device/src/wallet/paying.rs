@@ -446,6 +446,7 @@ impl<D: Disk> Wallet<D> {
         let (hearsay, claimable) = (self.hearsay(node, cx), node.role.take_claimable());
         self.note_arrivals(node, &claimable);
         let Some(account) = &mut self.account else { return };
+        account.owner.set_today(self.calendar.minute.unwrap_or(0).max(node.ledger_minute()));
         account.owner.poll(&cx.clock, &*node.role.view(), hearsay, claimable);
         account.owner.review_forgotten_orders(&*node.role.view());
         self.poll_earlier_finality(node, cx);

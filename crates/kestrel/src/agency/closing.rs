@@ -81,7 +81,12 @@ pub fn close(args: &Args) -> Result<()> {
 fn summary(api: &Api, account: Address, heir: Address, agency: Address) -> String {
     let heir = if heir == agency { "the agency".to_owned() } else { describe(api, heir) };
     let warning = "A closing cannot be undone. The heir gets that money, and all that the account is paid later.";
-    format!("To close: {}\nHeir:     {heir}\n{warning}\n", describe(api, account))
+    let mut closed = describe(api, account);
+    for grant in list(&api.get(&format!("paid-ahead/{account}")).unwrap_or_default()["grants"]) {
+        let (cents, day) = (amount(&grant["cents"]), text(&grant["due_on"]));
+        closed += &format!("\n          It also has a grant of {cents} that is not due until {day}.");
+    }
+    format!("To close: {closed}\nHeir:     {heir}\n{warning}\n")
 }
 
 /// A closing must not wait for the books or for a peer, so this says what it can.

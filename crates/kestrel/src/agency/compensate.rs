@@ -63,6 +63,9 @@ fn print(plan: &Value) {
             "{}: inherited {inherited}, cap {cap}, paid {paid}, due {due}, to pay {payable}",
             text(&case["account"])
         );
+        if case["not_due"] != 0 {
+            println!("    {} of its money is grants that are not due yet", amount(&case["not_due"]));
+        }
     }
     for (title, name) in [
         ("to pay", "payable"),

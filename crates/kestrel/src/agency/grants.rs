@@ -19,6 +19,9 @@ pub struct Args {
     /// One of `kestrel programmes`, or a new name. A programme pays an account once, however often it is run
     #[arg(long, value_name = "TEXT")]
     programme: String,
+    /// Pay ahead: wallets leave these grants unclaimed until this day. Without it, a programme whose day has not come keeps that day
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    due_on: Option<String>,
     // Off because a grant cannot be taken back; there is no gain to measure. Give it once the dry run's totals are
     // right. See journal/agency.md.
     /// Pay. Without this it is a dry run
@@ -56,7 +59,7 @@ pub fn run(args: &Args) -> Result<()> {
     ];
     let call = |path| {
         let terms = [("programme", &args.programme), ("confirm", &args.confirm.join(","))];
-        let request = api.request(Method::POST, path).query(&terms).query(&flags);
+        let request = api.request(Method::POST, path).query(&terms).query(&flags).query(&[("due_on", &args.due_on)]);
         let answer = super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())));
         answer.map_err(|error| match api::code(&error) {
             Some("similar-name") => anyhow!(
@@ -125,6 +128,9 @@ fn print(plan: &Value) {
     if !amounts.is_null() {
         let [smallest, median, largest] = ["smallest", "median", "largest"].map(|name| amount(&amounts[name]));
         println!("Amounts: smallest {smallest}, median {median}, largest {largest}.");
+    }
+    if let Some(day) = plan["due_on"].as_str() {
+        println!("These grants are paid ahead. They cannot be withdrawn, and their owners can spend them from {day}.");
     }
     if plan["new_programme"] == true {
         println!("This name is not in the list of programmes yet. Paying adds it.");

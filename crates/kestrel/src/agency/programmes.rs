@@ -53,7 +53,8 @@ fn list_programmes(api: &Api) -> Result<()> {
     println!("{:<10} {:>8} {:>15}  programme", "date", "grants", "paid");
     for programme in list(&answer["programmes"]) {
         let (grants, paid) = (programme["payments"].to_string(), amount(&programme["cents"]));
-        println!("{:<10} {grants:>8} {paid:>15}  {}", date(programme), name(programme));
+        let due = programme["due_on"].as_str().map(|day| format!(", due on {day}")).unwrap_or_default();
+        println!("{:<10} {grants:>8} {paid:>15}  {}{due}", date(programme), name(programme));
     }
     if answer["upgraded"] == true {
         println!("What an earlier version paid is not in this list.");

@@ -296,7 +296,7 @@ fn balance(api: &Api) -> Result<Value> {
     let mut wallet = api.get("wallet")?;
     let mut money = wallet["money"].take();
     ensure!(money.is_object(), "this device has not yet caught up with another, so it does not know its balance");
-    for field in ["address", "limit"] {
+    for field in ["address", "limit", "paid_ahead"] {
         money[field] = wallet[field].take();
     }
     Ok(money)

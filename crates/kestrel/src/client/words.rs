@@ -58,6 +58,10 @@ pub(super) fn balance(wallet: &Value) -> String {
         shown.chain(["unclaimed", "lost", "may_have_lost", "owed"].into_iter().filter(|part| wallet[part] != 0));
     shown
         .map(|part| format!("{} {:>2$}", part.replace('_', " "), amount(&wallet[part]), 23 - part.len()))
+        .chain(
+            list(&wallet["paid_ahead"])
+                .map(|it| format!("not due {:>16}  until {}", amount(&it["amount"]), date(it["due_at"].as_i64()))),
+        )
         .collect::<Vec<_>>()
         .join("\n")
 }
@@ -109,6 +113,9 @@ pub(super) fn history(payments: &Value) -> String {
         let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
         let stage = match text(&payment["stage"]) {
             "rejected" => rejection(text(&payment["shown"]), moved(payment), payment["can_flip"] == true),
+            stage if payment["due_at"].is_u64() => {
+                format!("{stage}, and not due until {}", date(payment["due_at"].as_i64()))
+            }
             stage if payment["after_last_day"] == true => {
                 format!("{stage}, but it came after the last day for selling")
             }

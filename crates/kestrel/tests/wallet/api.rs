@@ -299,6 +299,7 @@ fn the_description_of_the_console_is_true() {
     assert_eq!(api.post("compensation", json!({}), 200)["payments"], 0);
     let heir = town.run("key address --key net/keys/2.key");
     api.get(&format!("closings/{cheat}"), 404);
+    assert_eq!(api.get(&format!("paid-ahead/{cheat}"), 200)["grants"], json!([]));
     assert_eq!(api.post("closings", json!({ "account": cheat, "heir": cheat }), 422)["code"], "bad-heir");
     assert_eq!(api.post("closings", json!({ "account": cheat, "heir": heir }), 200)["state"], "no-uplink");
     assert_eq!(api.get("closings", 200)["closings"][0], api.get(&format!("closings/{cheat}"), 200));

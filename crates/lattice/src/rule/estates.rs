@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A forwarding send has no date, so that a closing which is repeated keeps its ids.
-const FORWARDING_MINUTE: u32 = 0;
+pub const FORWARDING_MINUTE: u32 = 0;
 
 /// Why the next checkpoint cannot carry out a closing order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -139,13 +139,17 @@ impl<S: BlockStore> EstateProposal<'_, S> {
         }
         let lattice = self.lattice;
         let mut cents = lattice.final_balance(account);
-        for &send in income {
+        // Grants keep their due date, unless they go back to the agency. Each date gets a send, and a checkpoint, of its own.
+        let is_to_agency = lattice.address(heir) == lattice.network().agency_address();
+        let date_of = |send: &Ref| if is_to_agency { None } else { lattice.due_date(*send) };
+        let due = if cents > 0 { None } else { income.iter().map(date_of).min().flatten() };
+        for &send in income.iter().filter(|send| date_of(send) == due) {
             cents += lattice.moved(send);
             self.push(account, Body::Receive { source: lattice.id(send) }, lattice.moved(send) as i64);
         }
         let Ok(amount) = Amount::try_from(cents) else { return };
         let payee = lattice.address(heir);
-        let posting = self.push(account, Body::send(payee, amount, FORWARDING_MINUTE), -(cents as i64));
+        let posting = self.push(account, Body::send(payee, amount, FORWARDING_MINUTE).with_due(due), -(cents as i64));
         // The heir has claimed this very send before, if a new ledger key is repeating the closing.
         if let Some(claim) = lattice.claim_of_id(heir, &posting.id).filter(|claim| lattice.is_anchored(*claim)) {
             let forfeited = lattice.would_withhold(heir, &[LateMoney { seq: lattice.fields(claim).seq, cents }]);

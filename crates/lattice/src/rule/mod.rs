@@ -47,7 +47,7 @@ use claims::Claims;
 pub use conflicts::second_receive_among;
 use counts::Counts;
 pub use disputes::{CountedDisputes, Dispute, Disputes};
-pub use estates::{EstateProposal, Estates, Unclosable};
+pub use estates::{EstateProposal, Estates, FORWARDING_MINUTE, Unclosable};
 use lien::Lien;
 pub use outcome::Outcome;
 pub use postings::PostingHistory;

@@ -353,6 +353,12 @@ impl<S: BlockStore> Lattice<S> {
         self.store.whole(at)?.body.purpose()
     }
 
+    /// When a send falls due, if the agency has set that date: in this send, or in the grants that the ledger forwards with it.
+    pub fn due_date(&self, at: Ref) -> Option<u32> {
+        let is_agencys = Some(self.fields(at).account) == self.succession.agency;
+        if is_agencys || self.is_past_close(at) { self.due(at) } else { None }
+    }
+
     /// When a send falls due, if it says.
     pub fn due(&self, at: Ref) -> Option<u32> {
         self.store.whole(at)?.body.due()

@@ -11,6 +11,9 @@ pub(super) const SEARCHED_BLOCKS: usize = 1024;
 /// So many of her final payments are named at a time, which is as many as one query can ask proofs of.
 const MOST_SETTLED: usize = MOST_WANTS;
 
+/// So many of her final payments are looked at for due dates.
+const MOST_DATED: usize = 4 * MOST_SETTLED;
+
 /// The sends that their payees have not claimed, each after its payee.
 pub(super) struct Unclaimed {
     /// Those that were provisional when they were last looked at.
@@ -19,14 +22,18 @@ pub(super) struct Unclaimed {
     settled: BTreeSet<(Acct, Ref)>,
     /// Those that are final, and have moved nothing.
     rejected: BTreeMap<Acct, BTreeSet<Ref>>,
+    /// The due dates of those in `settled` that have been looked at, since that reads a block.
+    dates: BTreeMap<Ref, Option<u32>>,
+    /// The earliest of those dates that was yet to come.
+    pub next_date: Option<u32>,
     /// It reflects the blocks below this.
     pub indexed: u32,
 }
 
 impl Unclaimed {
     pub fn new(lattice: &Lattice<impl BlockStore>) -> Self {
-        let (sends, settled, rejected) = Default::default();
-        let mut unclaimed = Self { sends, settled, rejected, indexed: lattice.len() };
+        let (sends, settled, rejected, dates, next_date) = Default::default();
+        let mut unclaimed = Self { sends, settled, rejected, dates, next_date, indexed: lattice.len() };
         lattice.unclaimed_sends().for_each(|send| unclaimed.add(lattice, send));
         unclaimed
     }
@@ -39,6 +46,7 @@ impl Unclaimed {
                 LocalBody::Receive { source: Some(send), .. } => {
                     self.sends.remove(&(fields.account, send));
                     self.settled.remove(&(fields.account, send));
+                    self.dates.remove(&send);
                     if let Some(rejected) = self.rejected.get_mut(&fields.account) {
                         rejected.remove(&send);
                     }
@@ -104,10 +112,24 @@ impl Unclaimed {
         self.rejected.get(&payee).map(BTreeSet::iter).unwrap_or_default().rev().copied()
     }
 
-    /// The first few of the final payments to an account that it has not claimed.
-    pub fn settled_to(&self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
-        let hers = self.settled.range((payee, Ref(0))..=(payee, Ref(u32::MAX)));
-        hers.take(MOST_SETTLED).map(|(_, send)| lattice.id(*send)).collect()
+    /// The first few of the final payments to an account that it has not claimed. Grants that are paid ahead come last.
+    pub fn settled_to(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
+        let mut sends = self.settled_with_dates(lattice, payee);
+        sends.sort_unstable();
+        sends.into_iter().take(MOST_SETTLED).map(|(_, send)| lattice.id(send)).collect()
+    }
+
+    /// See [`crate::Statement::due_by`].
+    pub fn due_by(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct, minute: u32) -> Option<u32> {
+        let dates = self.settled_with_dates(lattice, payee).into_iter().filter_map(|(date, _)| date);
+        let (reached, to_come): (Vec<_>, Vec<_>) = dates.partition(|date| *date <= minute);
+        self.next_date = to_come.into_iter().chain(self.next_date).min();
+        reached.into_iter().max()
+    }
+
+    fn settled_with_dates(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<(Option<u32>, Ref)> {
+        let hers = self.settled.range((payee, Ref(0))..=(payee, Ref(u32::MAX))).take(MOST_DATED);
+        hers.map(|&(_, send)| (*self.dates.entry(send).or_insert_with(|| lattice.due_date(send)), send)).collect()
     }
 }
 

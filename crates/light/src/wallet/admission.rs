@@ -195,6 +195,7 @@ impl LightWallet {
         let before = self.oldest_own_leaf();
         let changes = self.holdings.insert(verified);
         self.debts.note_held(&self.holdings.held, verified);
+        self.due_dates.note_held(self.me, &self.holdings.held, verified);
         if let Some(number) = before
             && self.oldest_own_leaf() > before
         {

@@ -273,6 +273,7 @@ impl LightWallet {
                 Some(Body::Send { to, .. }) if *to == self.me && !is_final => {}
                 Some(body @ &Body::Send { to, amount, minute, .. }) if to == self.me => {
                     self.records.extend(self.debts.note_block(*send, body));
+                    self.records.extend(self.due_dates.note_send(*send, body));
                     let terms = Terms { to, amount, minute };
                     if self.payments.get(send).is_some_and(Entry::awaits_terms) {
                         self.records.extend(self.payments.list_unseen(&self.holdings.held, *send, terms));

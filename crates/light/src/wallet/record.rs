@@ -81,6 +81,8 @@ pub enum Record {
     LostDisk(u32),
     /// Counts the writes that [are guarded](Record::is_guarded), so that an old copy of the log can be told from a later one.
     FinalitySerial(u64),
+    /// The due date of a send to the owner. The record comes before the send's entry.
+    DueDate(BlockId, u32),
 }
 
 impl Record {
@@ -181,6 +183,7 @@ impl LightWallet {
         log.extend(self.conflicts.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
         log.extend(self.debts.compact(&self.holdings.held, &self.payments));
+        log.extend(self.due_dates.compact(self.me, &self.holdings.held, &self.payments));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.extend(self.confirmations.records());
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));
@@ -241,6 +244,7 @@ impl LightWallet {
             Record::OldClaims(claims) => self.payments.memory.note_old_claims(&claims),
             Record::ForgottenRejection(send) => self.payments.memory.forget_rejection(send),
             Record::Residents(residents) => self.proof_age.residents = residents,
+            Record::DueDate(send, date) => self.due_dates.insert(send, date),
             Record::Debts(record) => _ = self.debts.apply(record),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),

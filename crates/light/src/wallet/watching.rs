@@ -136,7 +136,8 @@ impl LightWallet {
     }
 
     pub(super) fn matters(&self, id: &BlockId) -> bool {
-        if self.open_entry(id).is_some() || self.is_only_heard_of(id) || self.lacks_own(id) {
+        let is_open = self.open_entry(id).is_some_and(|entry| !self.only_awaits_its_day(id, entry));
+        if is_open || self.is_only_heard_of(id) || self.lacks_own(id) {
             return true;
         }
         if self.is_unsettled_tip(id) || self.holdings.is_witnessed(id) || self.source_checks.awaits(id) {

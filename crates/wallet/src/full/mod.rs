@@ -244,6 +244,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.payment_at(self.lattice.find(id)?)
     }
 
+    fn due_date(&self, send: &BlockId) -> Option<crate::DueDate> {
+        self.lattice.due_date(self.lattice.find(send)?).map(crate::DueDate::Verified)
+    }
+
     fn payer_flag(&self, payer: &Address) -> Option<Flag> {
         self.flag(self.lattice.account(payer)?)
     }

@@ -73,6 +73,29 @@ impl Owner {
         self.unlogged_head = returned.filter(|id| view.unanchored(id).is_some());
     }
 
+    /// Tells her the time for due dates, in minutes since 1970. Call it before each [`Owner::poll`].
+    pub fn set_today(&mut self, minute: u32) {
+        self.claims.not_due.today = minute;
+    }
+
+    /// What she was last told.
+    pub fn today(&self) -> u32 {
+        self.claims.not_due.today
+    }
+
+    /// If a send is a grant that she leaves unclaimed until its day, when that begins.
+    pub fn awaited_date(&self, view: &dyn View, send: &BlockId) -> Option<u32> {
+        self.claims.not_due.awaited_date(view, send)
+    }
+
+    /// All such grants, each as its date and its cents, the earliest first.
+    pub fn paid_ahead(&self, view: &dyn View) -> Vec<(u32, u64)> {
+        let grant = |send| Some((self.awaited_date(view, send)?, view.payment(send)?.shown().moved));
+        let mut grants = Vec::from_iter(self.claims.not_due.sends().filter_map(grant));
+        grants.sort_unstable();
+        grants
+    }
+
     /// Proposes a receive of the next send that she should claim, or to accept that send for a batch.
     pub fn claim_next(&mut self, clock: &Clock, view: &dyn View) -> Option<LogEntry> {
         let head = self.ready_head(view).ok()?;
@@ -89,6 +112,7 @@ impl Owner {
         let is_hers = view.payment(&send).is_some_and(|it| it.payee == self.address && it.minute.is_some());
         if !is_hers
             || view.awaits_finality(&send)
+            || self.awaited_date(view, &send).is_some()
             || !claims::is_claimable(view, &send)
             || view.trace(&send).check == Check::MaybeClaimed
         {

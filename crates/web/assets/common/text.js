@@ -103,7 +103,14 @@ export const day = (seconds) => new Date(seconds * 1000).toLocaleDateString(loca
  * A day such as 2027-06-30, whatever this device's time zone.
  * @param {string} date
  */
-export const calendarDay = (date) => new Date(date).toLocaleDateString(locale, { dateStyle: "long", timeZone: "UTC" });
+export const calendarDay = (date) => longDay(Date.parse(date) / 1000, "UTC");
+
+/**
+ * Seconds since 1970, as the day in a time zone.
+ * @param {number} seconds
+ * @param {string} timeZone
+ */
+export const longDay = (seconds, timeZone) => new Date(seconds * 1000).toLocaleDateString(locale, { dateStyle: "long", timeZone });
 
 /** Seconds since 1970, as "3 days ago". */
 export function ago(seconds) {

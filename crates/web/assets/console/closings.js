@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
 import { describe } from "./names.js";
+import { grantsNotDue } from "./paid-ahead.js";
 import { attempt, card, field, listed, personLink, state, table } from "./parts.js";
 import { returnsCard } from "./returns.js";
 
@@ -37,7 +38,8 @@ export function closings(_parts, watch) {
  */
 export async function close(account, heir, sameHousehold) {
   const [whose, whoseHeir] = await describe([account, heir]);
-  if (!confirm(t("close-confirm", { account: whose, heir: heir === state.node.agency ? t("agency") : whoseHeir }))) return null;
+  const question = t("close-confirm", { account: whose, heir: heir === state.node.agency ? t("agency") : whoseHeir });
+  if (!confirm([question, ...(await grantsNotDue(account))].join("\n\n"))) return null;
   const closing = /** @type {Closing} */ (await call("closings", { body: { account, heir, same_household: sameHousehold } }));
   return closing.state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${closing.state}`));
 }

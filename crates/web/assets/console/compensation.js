@@ -11,7 +11,7 @@ import { attempt, card, field, listed, personLink, state, table } from "./parts.
 import { writeOff } from "./write-off.js";
 
 /** @typedef {{account: string, heir: ?string, lost: number, short: number, stuck: number}} Debtor */
-/** @typedef {{account: string, inherited: number, cap: number, paid: number, due: number, payable: number}} Case */
+/** @typedef {{account: string, inherited: number, not_due: number, cap: number, paid: number, due: number, payable: number}} Case */
 /** @typedef {{address: string, cents: number, code: string}} HeldPayee */
 /** @typedef {{budget: ?number, approve: string[]}} Terms */
 
@@ -82,6 +82,7 @@ export function planSummary(plan) {
   const row = (it) => [personLink(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
   return [
     plan.cases.length > 0 && table(["account", "inherited#", "cap#", "repaid#", "owed#", "payable#"], plan.cases.map(row)),
+    plan.cases.map((it) => it.not_due > 0 && h("div.row", {}, personLink(it.account), t("inherited-not-due", { amount: money(it.not_due) }))),
     plan.payees.length > 0 && table(["payee", "amount#"], plan.payees.map(({ address, cents }) => [personLink(address), money(cents)])),
     heldTable(plan.held),
     plan.forfeits > 0 && h("p", {}, t("forfeits-payable", { amount: money(plan.forfeits) })),

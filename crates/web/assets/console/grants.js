@@ -3,7 +3,7 @@
 import { request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, money, t, toCents } from "../common/text.js";
+import { calendarDay, count, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
 import { attempt, card, explain, failure, field, personLink, table, tile } from "./parts.js";
 import { placeList } from "./places.js";
@@ -15,7 +15,7 @@ const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.
- * @typedef {{programme: string, body: Uint8Array, confirmed: number[], isNew?: boolean}} Round
+ * @typedef {{programme: string, body: Uint8Array, confirmed: number[], dueOn: string, isNew?: boolean}} Round
  */
 
 export function grants(_, watch) {
@@ -30,6 +30,7 @@ function grantsForm(programme) {
   const source = h("select", {}, ["file", "register"].map((value) => h("option", { value }, t(`source-${value}`))));
   const [each, perMember] = [0, 1].map(() => h("input", { inputmode: "decimal", placeholder: "0.00", dir: "ltr" }));
   const place = h("input", { dir: "auto" });
+  const dueOn = h("input", { type: "date" });
   const fromFile = h("fieldset", {}, field(t("file"), file, t("file-means")));
   const fromRegister = h("fieldset.fields", { hidden: true }, field(t("each"), each), field(t("per-member"), perMember), field(t("only-place"), place));
   const outcome = h("div.stack", { role: "status" });
@@ -52,11 +53,11 @@ function grantsForm(programme) {
       // A browser does not read a file that has changed since it was chosen.
       body = await file.files[0].arrayBuffer().catch(() => null);
     }
-    if (body) return dryRun({ programme: programme.value, body: new Uint8Array(body), confirmed: [] }, outcome);
+    if (body) return dryRun({ programme: programme.value, body: new Uint8Array(body), confirmed: [], dueOn: dueOn.value }, outcome);
     file.value = "";
     return note("care", "warning", t("file-changed"));
   });
-  const fields = [field(t("programme"), programme, t("programme-means")), field(t("source"), source), fromFile, fromRegister];
+  const fields = [field(t("programme"), programme, t("programme-means")), field(t("source"), source), fromFile, fromRegister, field(t("field-due_on"), dueOn, t("due-on-means"))];
   return [h("form.stack", { onsubmit, oninput }, fields, h("button", {}, t("check"))), places, outcome];
 }
 
@@ -67,6 +68,7 @@ function grantsForm(programme) {
 async function dryRun(round, outcome) {
   const { programme, body, confirmed } = round;
   const terms = new URLSearchParams({ programme, confirm: confirmed.join(",") });
+  if (round.dueOn) terms.set("due_on", round.dueOn);
   if (round.isNew) terms.set("even_if_repeated", "true");
   const plan = await (await request(`grants/check?${terms}`, { body })).json();
   const { due, paid, reserve, faults } = plan;
@@ -94,9 +96,9 @@ async function dryRun(round, outcome) {
 
 /**
  * How the file was read, and what looks like a mistake.
- * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, confirmed: {line: number, address: string, cents: number}[]}} plan
+ * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, due_on: ?string, confirmed: {line: number, address: string, cents: number}[]}} plan
  */
-export function summary({ columns, amounts, warnings, strangers, confirmed }) {
+export function summary({ columns, amounts, warnings, strangers, confirmed, due_on: dueOn }) {
   const warning = ({ code, rows, lines, column }) => {
     const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
     return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
@@ -104,6 +106,7 @@ export function summary({ columns, amounts, warnings, strangers, confirmed }) {
   return [
     columns && h("p.soft", {}, t(columns.in_cents ? "read-cents" : "read-units", { address: columns.address, amount: columns.amount })),
     amounts && h("p.soft", {}, t("spread", { smallest: money(amounts.smallest), median: money(amounts.median), largest: money(amounts.largest) })),
+    dueOn && note("care", "wait", t("round-paid-ahead", { day: calendarDay(dueOn) })),
     warnings.map(warning),
     strangers > 0 && note("care", "warning", t("warning-strangers", { count: count(strangers) })),
     confirmed.length > 0 && h("div.stack.confirmed", {},

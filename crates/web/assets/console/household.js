@@ -3,19 +3,19 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { money, t, when } from "../common/text.js";
+import { calendarDay, money, t, when } from "../common/text.js";
 import { heirFields } from "./closings.js";
 import { detailFields, detailList } from "./details.js";
 import { eraseCard } from "./erasure.js";
 import { attempt, card, listed, nameOf, person, personLink, stage, table } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
-/** @typedef {{programme: ?string, id: string, cents: number, time: number, state: string}} Grant */
+/** @typedef {{programme: ?string, id: string, cents: number, time: number, due_on: ?string, state: string}} Grant */
 /** @typedef {{programme: string, time: number, line: number, cents: number, fault: string}} LeftOut */
 /** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], earlier_grants: Grant[], left_out: LeftOut[]}} Report */
 
 /** @type {Record<string, string>} */
-const STAGES = { collected: "final", forwarded: "final", "given-back": "final", uncollected: "provisional", sent: "sending" };
+const STAGES = { collected: "final", forwarded: "final", "given-back": "final", uncollected: "provisional", "not-due": "provisional", sent: "sending" };
 /** @type {Record<string, string>} */
 const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before", overpaid: "left-out-overpaid" };
 
@@ -70,7 +70,7 @@ function summary(address, { household, account, balance, heir, replaces }) {
 /** @param {Report} report */
 function grantList({ grants, earlier_grants: earlier, left_out: leftOut }) {
   /** @param {Grant} grant */
-  const row = ({ programme, cents, time, state }) => [nameOf({ name: programme }), when(time), money(cents), stage(STAGES[state] ?? "rejected", t(`grant-${state}`))];
+  const row = ({ programme, cents, time, due_on: day, state }) => [nameOf({ name: programme }), [when(time), day && h("div.soft", {}, t("due-on", { day: calendarDay(day) }))], money(cents), stage(STAGES[state] ?? "rejected", t(`grant-${state}`))];
   /** @param {Grant[]} rows */
   const list = (rows) => table(["programme", "date", "amount#", "status"], rows.map(row));
   /** @param {LeftOut} row */

@@ -3,10 +3,10 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, money, t, when } from "../common/text.js";
+import { calendarDay, count, money, t, when } from "../common/text.js";
 import { attempt, card, field, listed, nameOf, table } from "./parts.js";
 
-/** @typedef {{name: ?string, time: ?number, payments: number, cents: number, taken_back: number}} Listed A programme or a mint. */
+/** @typedef {{name: ?string, time: ?number, payments: number, cents: number, taken_back: number, due_on: ?string}} Listed A programme or a mint. */
 
 /**
  * @param {HTMLSelectElement} choice Is kept filled with the programmes.
@@ -20,7 +20,7 @@ export function programmesCard(choice, watch) {
   const option = (value, text) => h("option", { value }, text);
   const began = h("select", { required: true }, option("", ""), option("after", t("began-after")), option("before", t("began-before")));
   /** @param {Listed} programme */
-  const row = (programme) => [nameOf(programme), programme.time && when(programme.time), count(programme.payments), money(programme.cents), money(programme.taken_back)];
+  const row = (programme) => [[nameOf(programme), programme.due_on && h("div.soft", {}, t("due-on", { day: calendarDay(programme.due_on) }))], programme.time && when(programme.time), count(programme.payments), money(programme.cents), money(programme.taken_back)];
 
   let lastCall = 0;
   const draw = async () => {

@@ -12,6 +12,7 @@ import { follow, leftOutList, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
 import { mintedNote, offerAnyway } from "./mint.js";
 import { forgetNames } from "./names.js";
+import { grantsNotDue } from "./paid-ahead.js";
 import { attempt, card, personLink, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
@@ -90,6 +91,7 @@ function section(proposal, outcome) {
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
     return [h("b", {}, sums), plan.due ? [fileSummary(plan), leftOutList(plan.faults)] : planSummary(plan), approveButton];
   }));
+  if (subject === "closings") grantsNotDue(String(JSON.parse(proposal.summary ?? "{}").account)).then((lines) => show(review, lines.map((line) => note("care", "warning", line))));
   const fileButton = subject === "grants" && h("button", { onclick: attempt(outcome, () => save(`proposal-${id}.csv`, `proposals/${id}`, {}, outcome)) }, t("proposal-file"));
   const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));
   return h("section.stack.branch.proposal", {},

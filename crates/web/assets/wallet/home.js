@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { change, dateOf, dayOf, languageButtons, money, t } from "../common/text.js";
 import { debtNotices } from "./debts.js";
 import { noticeCard } from "./notice.js";
+import { dueInBrief, dueNote } from "./paid-ahead.js";
 import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
@@ -53,7 +54,7 @@ export function home(_, { watch, left }) {
   ];
 }
 
-function balanceOf({ money: has, notice, last_known_balance: last, limit, limit_origin: origin }) {
+function balanceOf({ money: has, notice, paid_ahead: ahead, last_known_balance: last, limit, limit_origin: origin }) {
   if (!has && last !== null) return [h("h1", {}, t("balance-last-known")), h("p.total.soft", {}, money(last))];
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
@@ -64,6 +65,7 @@ function balanceOf({ money: has, notice, last_known_balance: last, limit, limit_
     spendable > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(spendable - has.balance) })),
     has.undelivered > 0 && note("care", "wait", t("balance-undelivered", { amount: money(has.undelivered) })),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
+    ahead.map(dueNote),
     has.at_risk > 0 && gauge(has, limit),
     limit === 0 && [note("plain", "warning", t(origin === "restored" ? "limit-restored" : "limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
   ];
@@ -158,6 +160,7 @@ function row(payment, heading) {
           : why && h("p.why", {}, t(why)),
         payment.repays && h("p.why", {}, t(`repayment-${direction}`)),
         (payment.refunds || payment.refund) && h("p.soft", {}, t(payment.refund ? "refunded" : "refund")),
+        payment.due_at !== null && h("p.why", {}, dueInBrief(payment)),
         payment.withheld && h("p.why", {}, t("withheld")),
         payment.unfinished_sale && h("p.why", {}, t("unfinished-sale")),
       ),

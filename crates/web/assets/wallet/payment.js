@@ -7,6 +7,7 @@ import { ago, dateOf, explain, money, payersDateOf, t, when } from "../common/te
 import { debtNotices, nextStep } from "./debts.js";
 import { lossChoices } from "./losses.js";
 import { orderOf, update } from "./orders.js";
+import { dueNote } from "./paid-ahead.js";
 import { givenName, heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, stageOf, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { refundChoices } from "./refund.js";
@@ -127,7 +128,7 @@ export const isEarlierIncome = (payment) => payment.advice === "earlier" || (pay
 const isGrant = (payment) => payment.stage === "final" && payment.with === state.wallet.agency;
 
 /** Whether it is shown with no advice. */
-const isSettledIncome = (payment) => !state.wallet.equivocation && (isGrant(payment) || isEarlierIncome(payment));
+const isSettledIncome = (payment) => !state.wallet.equivocation && (isGrant(payment) || isEarlierIncome(payment) || payment.due_at !== null);
 
 const receivedEarlier = (payment) => [banner("earlier", "wait", t("received-earlier"), payment), note("plain", "in", t("received-earlier-means"))];
 
@@ -143,6 +144,7 @@ const partOf = (sale, payment) => [
 
 function received(payment, serving) {
   if (serving) return [answerOn(payment, serving), reasons(payment)];
+  if (payment.due_at !== null) return [banner("earlier", "wait", t("grant"), payment), dueNote(payment)];
   return [isGrant(payment) ? banner("paid", "in", t("grant"), payment) : receivedEarlier(payment), wordsOf(payment), meaning(payment)];
 }
 

@@ -89,6 +89,8 @@ struct CompensationCase {
     account: String,
     /// What the ledger has forwarded from it to the agency.
     inherited: u64,
+    /// What the ledger has forwarded from it in grants that are not due yet.
+    not_due: u64,
     /// How much more the agency pays for it without an approval.
     cap: u64,
     paid: u64,
@@ -310,6 +312,7 @@ impl CompensationTerms {
     fn parse(self) -> Result<Terms, Problem> {
         Ok(Terms {
             budget: self.budget,
+            today: kestrel_node::api::minute(),
             account: self.account.map(|account| account.trim().parse()).transpose()?,
             approved: self.approve.iter().map(|send| send.trim().parse::<BlockId>()).collect::<Result<_, _>>()?,
         })
@@ -332,8 +335,8 @@ impl CompensationPlan {
     fn of(mut plan: Plan, held: Held, reserve: u64) -> Self {
         plan.cases.sort_by_key(|case| Reverse((case.payable, case.due)));
         let cases = plan.cases.iter().take(MOST_LISTED).map(|case| {
-            let kestrel_agency::compensation::Case { account, inherited, cap, paid, due, payable } = *case;
-            CompensationCase { account: account.to_string(), inherited, cap, paid, due, payable }
+            let kestrel_agency::compensation::Case { account, inherited, not_due, cap, paid, due, payable } = *case;
+            CompensationCase { account: account.to_string(), inherited, not_due, cap, paid, due, payable }
         });
         let payees = plan.payees().into_iter();
         let mut payees =

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 
 use super::exports::{CSV, may_export};
 use super::jobs::Job;
+use super::paid_ahead::surely_passed;
 use super::{Console, now, refuse};
 
 /// As many as the ledger closes in a day, unless its operator has allowed more.
@@ -23,7 +24,7 @@ const MOST_AT_ONCE: usize = 200;
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct RecallTerms {
-    /// Leave every account that has had a grant since this time, in seconds since 1970.
+    /// Leave every account that has had a grant since this time, in seconds since 1970. One that is paid ahead counts from its due date.
     before: u64,
 }
 
@@ -53,7 +54,7 @@ pub(super) async fn balances(State(console): State<Arc<Console>>) -> Result<impl
     console.require_agency()?;
     let balances = console.handle.with(|device| {
         super::is_up_to_date(device)?;
-        may_export(device).map(|()| closing_balances(device.lattice()))
+        may_export(device).map(|()| closing_balances(device.lattice(), surely_passed(device)))
     });
     let balances = balances.await??;
     Ok((CSV, console.office.books(move |books, _| balances_report(books, &balances, now())).await?))
@@ -130,7 +131,10 @@ fn unordered(device: &Device<Folder>, before: u64) -> Result<Vec<(Address, u64)>
     let ordered = std::collections::BTreeSet::from_iter(
         device.unconfirmed_closings().flat_map(|(account, heir)| [account, heir]),
     );
-    Ok(recallable(device.lattice(), before).into_iter().filter(|(account, _)| !ordered.contains(account)).collect())
+    Ok(recallable(device.lattice(), before, surely_passed(device))
+        .into_iter()
+        .filter(|(account, _)| !ordered.contains(account))
+        .collect())
 }
 
 fn total(accounts: &[(Address, u64)]) -> u64 {

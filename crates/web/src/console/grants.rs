@@ -48,6 +48,9 @@ pub(super) struct Terms {
     /// This is a new round, although another programme has paid most of its accounts the same amounts within a week.
     #[serde(default)]
     pub even_if_repeated: bool,
+    /// Pay ahead: wallets leave these grants unclaimed until this day, such as `2027-06-01`, begins in the time zone of the agency's
+    /// notice, or else in UTC. Without it, a programme whose day has not come keeps that day.
+    pub due_on: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -56,6 +59,8 @@ pub(super) struct DryRun {
     shown: String,
     /// What would be paid now.
     due: Total,
+    /// If those would be paid ahead, the day from which their owners can spend them.
+    due_on: Option<String>,
     /// What this programme has paid of it already.
     paid: Total,
     /// The agency's balance, in cents, less what it has received that is not final, and what it owes stalls.
@@ -184,6 +189,7 @@ pub(super) async fn check(
         [(shown::HEADER, shown.clone())],
         Json(DryRun {
             shown,
+            due_on: plan.due_on.map(|(_, day)| day),
             strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
             due: total(due.iter().copied()),
             paid: total(plan.paid.into_iter()),

@@ -65,7 +65,9 @@ struct ListedGrant {
     cents: u64,
     /// In seconds since 1970.
     time: u64,
-    /// `sent`, `uncollected`, `collected`, `forwarded`, `taken-back`, `given-back`, `unfunded` or `rejected`.
+    /// If it is paid ahead, the day on which it falls due.
+    due_on: Option<String>,
+    /// `sent`, `not-due`, `uncollected`, `collected`, `forwarded`, `taken-back`, `given-back`, `unfunded` or `rejected`.
     state: &'static str,
 }
 
@@ -169,16 +171,18 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
         .books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?, books.earlier_phones(&address)?)));
     let (mut left_out, catalogue, earlier_phones) = in_books.await?;
     let report = console.handle.with(move |device| {
+        let zone = super::days::time_zone(device);
         let record = record(device)?;
         let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));
         let (account, text) = (lattice.enrolled(&address), |account| lattice.address(account).to_string());
         left_out.retain(|row| paid.iter().all(|(series, _)| *series != Some(row.series())));
         let mut earlier = Vec::from_iter(earlier_phones.iter().flat_map(|phone| PaidGrant::all_to(&record, phone)));
         earlier.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
-        let grant = |(series, PaidGrant { id, amount, time, state }): (Option<_>, _)| ListedGrant {
+        let grant = |(series, paid @ PaidGrant { id, amount, time, state, .. }): (Option<_>, _)| ListedGrant {
             programme: series.and_then(|series| catalogue.name_of(&series)),
             id: id.to_string(),
             cents: amount.cents(),
+            due_on: paid.due_on(&zone),
             time,
             state,
         };

@@ -24,6 +24,7 @@ mod mint;
 mod names;
 mod notice;
 mod overpayments;
+mod paid_ahead;
 mod periods;
 mod plan;
 mod programmes;
@@ -137,6 +138,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(books::back_up))
         .routes(routes!(books::restore))
         .routes(routes!(closings::list, closings::close))
+        .routes(routes!(paid_ahead::list))
         .routes(routes!(closings::one))
         .routes(routes!(compensation::debtors))
         .routes(routes!(compensation::check))

@@ -8,6 +8,7 @@ use kestrel_agency::books::{Books, RoundRow};
 use kestrel_agency::grants::{
     Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
 };
+use kestrel_agency::paid_ahead::day_of;
 use kestrel_agency::returns;
 use kestrel_lattice::{Address, Amount, BlockId};
 use kestrel_node::api::{Problem, minute};
@@ -16,7 +17,7 @@ use kestrel_wallet::names::{AgencyRecord, NamedOrder};
 
 use super::grants::Terms;
 use super::programmes::{is_new, parse_name, record};
-use super::{Console, SLICE, refuse};
+use super::{Console, SLICE, days, paid_ahead, refuse};
 
 type NodeRecord<'a> = AgencyRecord<'a, Log<<Folder as Disk>::File>>;
 
@@ -26,6 +27,8 @@ pub(super) struct Plan {
     pub programme: Option<Name>,
     pub is_new_programme: bool,
     pub due: Vec<NamedOrder>,
+    /// If those are paid ahead, the minute in which their day begins, and that day.
+    pub due_on: Option<(u32, String)>,
     /// The line of each of those.
     pub due_lines: Vec<u64>,
     /// The payees of those whose phones a thief may have. A person has confirmed their rows.
@@ -52,6 +55,12 @@ impl Plan {
         console.require_agency()?;
         let programme = parse_name(Kind::Programme, &terms.programme)?;
         let unnamed_payments = console.handle.with(|device| record(device).map(|it| it.unnamed_count())).await??;
+        let (name, asked) = (programme.clone(), terms.due_on.clone());
+        let due_on = console.handle.with(move |device| {
+            let date = paid_ahead::due_date(device, &name, asked.as_deref());
+            date.map(|date| date.map(|minute| (minute, day_of(minute, &days::time_zone(device)))))
+        });
+        let due_on = due_on.await??;
 
         let (network, name) = (console.office.network.clone(), terms.programme.clone());
         let currency = console.office.books(|books, _| books.currency()).await?;
@@ -62,6 +71,7 @@ impl Plan {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
+            due_on,
             due_lines: Vec::new(),
             despite_stop: BTreeSet::new(),
             decided_kiosk_payments: Vec::new(),
@@ -81,6 +91,7 @@ impl Plan {
         let mut judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
         plan.has_lost_records = judge.has_lost_records(console, is_from_register).await?;
         Arc::make_mut(&mut judge.round).has_lost_records = plan.has_lost_records;
+        Arc::make_mut(&mut judge.round).due = plan.due_on.as_ref().map(|(minute, _)| *minute);
         judge.look_for_mistakes(console, terms.even_if_repeated).await?;
         plan.round = Some(judge.round.clone());
         plan.add(console, judge).await?;
@@ -92,7 +103,11 @@ impl Plan {
     pub fn digest(&self) -> String {
         let mut rows = Vec::from_iter(self.rows.iter().filter(|row| row.fault.is_none()).filter_map(|row| row.grant));
         rows.sort_unstable();
-        super::shown::digest(rows)
+        let digest = super::shown::digest(rows);
+        match &self.due_on {
+            Some((_, day)) => super::shown::digest([&digest, day]),
+            None => digest,
+        }
     }
 
     /// Leaves out what is due on any other line. Returns how many of these lines are neither paid nor due.
@@ -186,6 +201,7 @@ impl Judge {
             median: None,
             repeated: Repeated::default(),
             minute: minute(),
+            due: None,
         };
         Ok(Self { round: Arc::new(round), grants })
     }

@@ -48,6 +48,8 @@ struct Listed {
     taken_back: u64,
     /// When it last paid, or else when this data folder learnt its name, in seconds since 1970.
     time: Option<u64>,
+    /// If it has been paid ahead, the day on which its last such grant falls due.
+    due_on: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -172,9 +174,11 @@ impl Console {
     async fn list(&self, kind: Kind) -> Result<Vec<Listed>, Problem> {
         self.require_agency()?;
         let (chain, taken_back) = self.net_totals().await?;
+        let zone = self.handle.with(|device| super::days::time_zone(device)).await?;
         let listed = |Summary { series, name, total, time }| {
             let taken_back = taken_back.get(&series).map_or(0, |back| back.cents);
-            Listed { name, payments: total.payments, cents: total.cents, taken_back, time }
+            let due_on = total.last_due.map(|minute| kestrel_agency::paid_ahead::day_of(minute, &zone));
+            Listed { name, payments: total.payments, cents: total.cents, taken_back, time, due_on }
         };
         Ok(self.catalogue().await?.list(kind, chain).into_iter().map(listed).collect())
     }
@@ -185,7 +189,14 @@ impl Console {
             let record = record(device)?;
             let mints = record.unnamed_payments(&agency).filter(|mint| mint.seq >= forged_blocks);
             Ok(mints
-                .map(|mint| Listed { name: None, payments: 1, cents: mint.amount.cents(), taken_back: 0, time: None })
+                .map(|mint| Listed {
+                    name: None,
+                    payments: 1,
+                    cents: mint.amount.cents(),
+                    taken_back: 0,
+                    time: None,
+                    due_on: None,
+                })
                 .collect())
         });
         turn.await?

@@ -82,8 +82,12 @@ pub(super) async fn report(
     {
         states.extend(slice.into_iter().map(|(grant, state)| (grant.line, state)));
     }
+    let zone = console.handle.with(|device| days::time_zone(device)).await?;
     let state_of = move |line| states.get(&line).copied().unwrap_or(Err(None));
-    Ok((CSV, console.office.books(move |books, _| round_report(books, &round.programme, &rows, state_of)).await?))
+    Ok((
+        CSV,
+        console.office.books(move |books, _| round_report(books, &round.programme, &rows, &zone, state_of)).await?,
+    ))
 }
 
 /// Every final grant of a period, with its date, programme and household
@@ -116,8 +120,8 @@ pub(super) async fn statement(
     let rows =
         parts(console.handle.clone(), start.await??, |statement, device| statement.step(device.lattice(), SLICE));
     let lines = rows.try_filter(|rows| std::future::ready(!rows.is_empty())).and_then(move |rows| {
-        let office = console.office.clone();
-        async move { office.books(move |books, _| Statement::lines(books, &rows)).await.map_err(|_| Stopped) }
+        let (office, zone) = (console.office.clone(), zone.clone());
+        async move { office.books(move |books, _| Statement::lines(books, &rows, &zone)).await.map_err(|_| Stopped) }
     });
     Ok((CSV, Body::from_stream(stream::iter([Ok(Statement::header())]).chain(lines))))
 }

@@ -549,6 +549,7 @@ impl<D: Disk> Full<D> {
             certificate: self.serving.certificate,
             destination: route.map_or(own, |route| route.destination),
             proof_bytes: cx.config.proof_bytes,
+            minute: self.roots.minute(),
             lag: self.lag(),
             has_backlog: self.bridge.has_backlog(),
         };

@@ -230,6 +230,7 @@ impl KnownDebts {
     /// Takes a certified node's statement. `root` is the number of that node's state root.
     pub fn hear(&mut self, payments: &Payments, root: u64, mut statement: Box<Statement>) -> Vec<Record> {
         self.heard = Some(statement.digest());
+        statement.due_by = None;
         if root < self.statement.0 {
             return Vec::new();
         }

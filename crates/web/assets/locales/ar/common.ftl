@@ -9,6 +9,7 @@ stage-rejected = مرفوض
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = كيستريل لا يستجيب. ما تراه قد يكون قديمًا.
+due-on = متاح في { $day }
 selling-ends = آخر يوم للبيع والشراء هو { $day }.
 selling-ended = انتهى البرنامج. كان آخر يوم للبيع { $day }. لا تبع مقابل هذا المال.
 cash-out-ends = آخر يوم لصرف المال هو { $day }.

@@ -574,6 +574,16 @@ certificate-means = دع الكشك الجديد يتصل بالدفتر مرة 
 
 ## Boat files
 
+field-due_on = تاريخ الاستحقاق
+due-on-means = للدفع مسبقًا لوادٍ سيُعزل. إن تُرك فارغًا استُحقت المنح فورًا، أو في يوم هذا البرنامج إن لم يأتِ بعد.
+round-paid-ahead = هذه المنح مدفوعة مسبقًا. لا يمكن سحبها، ويمكن لأصحابها إنفاقها من { $day }.
+grant-not-due = لم تُستحق بعد
+close-paid-ahead = لهذا الحساب منحة قدرها { $amount } لا تُستحق قبل { $day }. تذهب هي أيضًا إلى الوارث.
+inherited-not-due = { $amount } من ماله منح لم تُستحق بعد.
+problem-due-day-over = مضى ذلك اليوم. للدفع فورًا اختر اليوم.
+problem-due-day-far = ذلك اليوم بعد أكثر من سنة، بحسب ساعة هذه العقدة.
+problem-due-day-after-end = ذلك اليوم بعد آخر يوم للبيع في الإعلان.
+problem-too-many-ahead = دُفعت { $number } برامج مسبقًا. انتظر حتى يُستحق أحدها.
 tab-notice = الإعلان
 call-notice = إعلان إلى كل الهواتف
 present-notice = الإعلان الساري

@@ -9,6 +9,7 @@ stage-rejected = Rejected
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel is not answering. What you see may be out of date.
+due-on = Due on { $day }
 selling-ends = The last day for buying and selling is { $day }.
 selling-ended = The programme has ended. The last day for selling was { $day }. Do not sell for this money.
 cash-out-ends = The last day for cashing out is { $day }.

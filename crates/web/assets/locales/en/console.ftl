@@ -566,6 +566,16 @@ certificate-means = Let a new kiosk reach the ledger once before it leaves.
 
 ## Boat files
 
+field-due_on = Due on
+due-on-means = To pay ahead, for a valley that will be cut off. If it is blank, the grants are due at once, or on this programme’s day if that is yet to come.
+round-paid-ahead = These grants are paid ahead. They cannot be withdrawn, and their owners can spend them from { $day }.
+grant-not-due = Not due yet
+close-paid-ahead = It has a grant of { $amount } that is not due until { $day }. That goes to the heir too.
+inherited-not-due = { $amount } of its money is grants that are not due yet.
+problem-due-day-over = That day is over. To pay at once, give today.
+problem-due-day-far = That day is over a year from now, by this node’s clock.
+problem-due-day-after-end = That day is after the notice’s last day for selling.
+problem-too-many-ahead = { $number } programmes are paid ahead already. Wait until one is due.
 tab-notice = Notice
 call-notice = A notice to every phone
 present-notice = The notice in force

@@ -324,6 +324,7 @@ problem-nothing-owed = This is not owed any more. Nothing was paid.
 ## Cashing out
 
 cashout = Cash out
+paid-ahead = { $amount } more is yours on { $day }. It comes by itself, even with no link.
 agency-notice = From the agency
 check-after-last-day = It came after the last day for selling. The agency may not cash it, even once it is final.
 cashout-means = Give final money back to the agency. It pays the same amount into your bank or mobile-money account.

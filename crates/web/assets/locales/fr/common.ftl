@@ -9,6 +9,7 @@ stage-rejected = Rejeté
 ## Errors. After "problem-" comes the code that the API gives.
 
 problem-no-answer = Kestrel ne répond pas. Ce que vous voyez n’est peut-être plus à jour.
+due-on = Disponible le { $day }
 selling-ends = Le dernier jour pour acheter et vendre est le { $day }.
 selling-ended = Le programme est terminé. Le dernier jour de vente était le { $day }. Ne vendez plus contre cet argent.
 cash-out-ends = Le dernier jour pour encaisser est le { $day }.

@@ -566,6 +566,16 @@ certificate-means = Laissez un nouveau kiosque joindre le grand livre une fois a
 
 ## Boat files
 
+field-due_on = Disponible le
+due-on-means = Pour payer d’avance une vallée qui sera isolée. Sans date, les aides sont disponibles tout de suite, ou au jour de ce programme s’il est à venir.
+round-paid-ahead = Ces aides sont payées d’avance. Elles ne peuvent pas être retirées, et leurs bénéficiaires pourront les dépenser dès le { $day }.
+grant-not-due = Pas encore disponible
+close-paid-ahead = Ce compte a une aide de { $amount }, disponible le { $day } seulement. Elle va aussi à l’héritier.
+inherited-not-due = { $amount } de son argent vient d’aides pas encore disponibles.
+problem-due-day-over = Ce jour est passé. Pour payer tout de suite, indiquez aujourd’hui.
+problem-due-day-far = Ce jour est dans plus d’un an, selon l’horloge de ce nœud.
+problem-due-day-after-end = Ce jour vient après le dernier jour de vente de l’avis.
+problem-too-many-ahead = { $number } programmes sont déjà payés d’avance. Attendez que l’un soit disponible.
 tab-notice = Avis
 call-notice = Un avis à tous les téléphones
 present-notice = L’avis en vigueur

@@ -324,6 +324,7 @@ problem-nothing-owed = Ce n’est plus dû. Rien n’a été payé.
 ## Cashing out
 
 cashout = Encaisser
+paid-ahead = { $amount } de plus sera à vous le { $day }. Cela arrive tout seul, même sans connexion.
 agency-notice = Message de l’agence
 check-after-last-day = Il est arrivé après le dernier jour de vente. L’agence peut refuser de l’encaisser, même s’il est définitif.
 cashout-means = Rendez de l’argent définitif à l’agence. Elle verse la même somme sur votre compte bancaire ou mobile.

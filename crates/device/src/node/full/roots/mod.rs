@@ -121,6 +121,11 @@ impl<F: File> Roots<F> {
         self.minute = minute;
     }
 
+    /// This device's clock, in minutes since 1970.
+    pub(crate) fn minute(&self) -> u32 {
+        self.minute
+    }
+
     /// Says whether the ledger still waits for a gateway. Its state may then be an old one, so a root that it signs gets
     /// the date of the root before it, and no proof looks fresher than it is. If it holds no such root, it signs none.
     pub fn set_listening(&mut self, is_listening: bool) {
