@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use kestrel_agency::Money;
 use kestrel_agency::cash_out::{CashBook, Redemption, Withheld};
 use kestrel_agency::ending::recallable;
+use kestrel_agency::paid_ahead::NotDue;
 use kestrel_lattice::debts::{Debts, WriteOff};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, Body, Purpose};
+use kestrel_lattice::{Checkpoint, Estates};
 use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{NameIndex, NamedOrder};
 
@@ -193,4 +195,22 @@ fn a_grant_that_is_paid_ahead_is_not_taken_back_until_it_has_been_due_for_as_lon
         balances.iter().find(|it| it.address == waiting).map(|it| (it.uncollected, it.not_due))
     };
     assert_eq!([not_due(899), not_due(900)], [Some((50, 30)), Some((50, 0))]);
+
+    // A closing to the agency does take it, which the dry runs say.
+    assert_eq!(NotDue::unclaimed_by(&town.lattice, town.account(1), 899), [NotDue { date: 900, cents: 30 }]);
+    town.close(1, 0);
+    let proposal = Estates::default().propose(&town.lattice, 10);
+    let (heads, (number, prev)) = (proposal.heads(), town.lattice.last_checkpoint());
+    for (block, posting) in proposal.into_blocks() {
+        town.lattice.insert(&posting.id, &block, None);
+    }
+    town.lattice.insert_checkpoint(&Checkpoint::sign(
+        &town.fixture.network,
+        &town.fixture.ledger,
+        number + 1,
+        prev,
+        heads,
+    ));
+    town.lattice.update();
+    assert_eq!([899, 900].map(|today| NotDue::cents_forwarded_from(&town.lattice, town.account(1), today)), [30, 0]);
 }
