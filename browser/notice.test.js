@@ -42,6 +42,8 @@ test("a notice takes two people, and a stall reads it in three languages", async
   const stall = await office.phone("stall", kiosk, { name: "Amina", id_number: "1234", members: "1" });
   const payer = await office.phone("payer", kiosk, { name: "Bilal", id_number: "5678", members: "1" });
   await click(stall.page, "Not now");
+  const { code } = await kiosk.node.call("enrolments", { key: rig.run("key public --key stall/key") });
+  assert.ok((await kiosk.node.call("qr", { text: code.toUpperCase() })).size <= 73, "a larger code is often misread");
   await sees(stall.page, ".agency-notice", /last day for buying and selling.*<b>Rice<\/b> on Friday/s);
   await sees(stall.page, ".balance h1", "(BDT)");
   assert.equal((await stall.node.call("wallet")).limit, 900_000);

@@ -13,6 +13,9 @@ A month after the ledger had been switched off, a stall was still told to hand o
 | A clock that goes back | Follow it, or never reopen | Reopen only for a clock that is no more than a day before the notice's date. Following it reopens the market after each flat battery. Never reopening makes one wrong setting permanent. |
 | A late payment that is final | Accept, or Risky | Risky. Finality says that the money is hers, and not that anybody will cash it. |
 
+**The voucher's code.** The first version kept it in hex, where the notice took it from 570 characters to 810. That is 81 modules a side in place of 69 (calculated), and [an earlier trial](office.md) had read codes of that size
+only 59 to 77% of the time. A code with a notice is now in decimal digits, which a QR code packs better, and the browser test requires at most 73 modules.
+
 **Bytes** (measured in virtual time, `an_uplink_carries_the_same_bytes…`). A notice with a short text costs an uplink under 250 bytes in all, and exactly the same with 1 phone and with 40 behind it.
 Each later link costs about 16 bytes each way (calculated). A network with no notice sends nothing.
 

@@ -8,6 +8,8 @@ use kestrel_lattice::{Certificate, Enrolment, NodeCertificate, PublicKey, Signat
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::digits;
+
 const CHECK: usize = 4;
 
 /// One line of text: a name, a colon, and hex that ends in a checksum.
@@ -25,7 +27,7 @@ pub enum EnrolmentText {
     NodeCertificate(NodeCertificate),
     /// Both of the agency's answers, for a kiosk that is a gateway.
     Kiosk(Box<Certificate>, NodeCertificate),
-    /// One of the others, a full stop, and the agency's notice.
+    /// One of the others, a full stop, and the agency's notice. A short voucher is then in decimal digits, so that its QR code is no larger.
     WithNotice(Box<EnrolmentText>, Box<SignedNotice>),
 }
 
@@ -60,7 +62,12 @@ impl fmt::Display for EnrolmentText {
             Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
             Self::NodeCertificate(certificate) => write!(f, "kestrel-node-certificate:{}", encode(certificate)),
             Self::Kiosk(registrar, node) => write!(f, "kestrel-kiosk:{}", encode(&(registrar, node))),
-            Self::WithNotice(text, notice) => write!(f, "{text}.{}", encode(notice)),
+            Self::WithNotice(text, notice) => match &**text {
+                Self::ShortVoucher(registrar, voucher) => {
+                    write!(f, "kestrel-code:{}", digits::encode(&seal(&(registrar, voucher, notice))))
+                }
+                _ => write!(f, "{text}.{}", encode(notice)),
+            },
         }
     }
 }
@@ -71,6 +78,11 @@ impl FromStr for EnrolmentText {
     /// Spaces and line breaks are ignored, since messengers add them.
     fn from_str(text: &str) -> Result<Self, BadEnrolmentText> {
         let text = text.split_whitespace().collect::<String>().to_lowercase();
+        if let Some(rest) = text.strip_prefix("kestrel-code:") {
+            let (registrar, voucher, notice) =
+                digits::decode(rest).and_then(|it| unseal(&it)).ok_or(BadEnrolmentText)?;
+            return Ok(Self::WithNotice(Self::ShortVoucher(registrar, voucher).into(), notice));
+        }
         let (text, notice) = match text.split_once('.') {
             Some((text, notice)) => (text, Some(decode(notice).ok_or(BadEnrolmentText)?)),
             None => (text.as_str(), None),
@@ -91,12 +103,20 @@ impl FromStr for EnrolmentText {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> String {
-    let bytes = postcard::to_stdvec(value).expect("plain data always serialises");
-    hex::encode([&bytes, &blake3::hash(&bytes).as_bytes()[..CHECK]].concat())
+    hex::encode(seal(value))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(text: &str) -> Option<T> {
-    let bytes = hex::decode(text).ok()?;
+    unseal(&hex::decode(text).ok()?)
+}
+
+/// Its bytes and their checksum.
+fn seal(value: &impl Serialize) -> Vec<u8> {
+    let bytes = postcard::to_stdvec(value).expect("plain data always serialises");
+    [&bytes, &blake3::hash(&bytes).as_bytes()[..CHECK]].concat()
+}
+
+fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (bytes, check) = bytes.split_last_chunk::<CHECK>()?;
     blake3::hash(bytes).as_bytes().starts_with(check).then(|| postcard::from_bytes(bytes).ok())?
 }

@@ -5,7 +5,7 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `joining`, [`enrolment`] | making or restoring a key, and the texts that enrol it |
+//! | `joining`, [`enrolment`], `digits` | making or restoring a key, and the texts that enrol it |
 //! | `start` | recovering a device from its folder, running it, and stopping it |
 //! | `calls` | the calls, one file for each subject |
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
@@ -25,6 +25,7 @@ pub mod boat;
 mod calls;
 pub mod code;
 pub mod contest;
+mod digits;
 mod driver;
 pub mod enrolment;
 mod error;

@@ -34,7 +34,7 @@ pub(super) struct Enrolled {
     address: String,
     /// `kestrel-voucher:...`, for the phone. It brings the agency's notice too.
     voucher: String,
-    /// `kestrel-pass:...`, which says the same in a smaller QR code, apart from the notice's text.
+    /// `kestrel-pass:...`, which says the same in a smaller QR code, apart from the notice's text. With a notice it is `kestrel-code:...`.
     code: String,
     /// False if this node knew the account already. The voucher is good all the same.
     new: bool,
