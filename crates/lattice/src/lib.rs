@@ -49,9 +49,9 @@ pub use ref_ranges::RefRanges;
 pub use registrar::{Certificate, KioskTerms};
 pub use roll_up::RollUp;
 pub use rule::{
-    BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, FORWARDING_MINUTE, Forcing, HeadKey,
-    Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint,
-    RollUpSigner, Unclosable, Verdict, Winners, second_receive_among,
+    BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, FORWARDING_MINUTE,
+    Forcing, HeadKey, Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED,
+    ResolvedCheckpoint, RollUpSigner, Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

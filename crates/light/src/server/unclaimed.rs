@@ -11,9 +11,6 @@ pub(super) const SEARCHED_BLOCKS: usize = 1024;
 /// So many of her final payments are named at a time, which is as many as one query can ask proofs of.
 const MOST_SETTLED: usize = MOST_WANTS;
 
-/// So many of her final payments are looked at for due dates.
-const MOST_DATED: usize = 4 * MOST_SETTLED;
-
 /// The sends that their payees have not claimed, each after its payee.
 pub(super) struct Unclaimed {
     /// Those that were provisional when they were last looked at.
@@ -127,9 +124,18 @@ impl Unclaimed {
         reached.into_iter().max()
     }
 
+    /// Anybody can send her any number with no date, so it stops after a few of those. Only the agency sets dates.
     fn settled_with_dates(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<(Option<u32>, Ref)> {
-        let hers = self.settled.range((payee, Ref(0))..=(payee, Ref(u32::MAX))).take(MOST_DATED);
-        hers.map(|&(_, send)| (*self.dates.entry(send).or_insert_with(|| lattice.due_date(send)), send)).collect()
+        let (mut sends, mut undated) = (Vec::new(), 0);
+        for &(_, send) in self.settled.range((payee, Ref(0))..=(payee, Ref(u32::MAX))) {
+            let date = *self.dates.entry(send).or_insert_with(|| lattice.due_date(send));
+            sends.push((date, send));
+            undated += usize::from(date.is_none());
+            if undated == MOST_SETTLED {
+                break;
+            }
+        }
+        sends
     }
 }
 
