@@ -18,6 +18,7 @@ kinds! {
     Message: "messages sent",
     RolledUp: "roll-ups that a node stored",
     NewKeyAfterRollUp: "new ledger keys while a node had a gap, or soon after",
+    ShownOwnWinner: "owners on an old disk who were given the name of their own winner",
     Dropped: "messages lost",
     Retransmitted: "losses that held up a reliable lane",
     Duplicated: "messages repeated",
@@ -234,7 +235,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 35] = [
+const RARE: [Event; 36] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -273,7 +274,8 @@ const RARE: [Event; 35] = [
     // Only the seeds of `tests/roll_ups.rs` have these.
     Event::RolledUp,
     Event::NewKeyAfterRollUp,
-    // Only those of `scenes.rs` have this.
+    // Only those of `scenes.rs` have these.
+    Event::ShownOwnWinner,
     Event::LeftAfterAnswer,
 ];
 

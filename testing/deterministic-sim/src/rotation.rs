@@ -132,7 +132,7 @@ impl World {
     }
 
     /// Gives a host one message, on a link that ends at once.
-    fn tell(&mut self, host: usize, from: PublicKey, message: &Message) -> Checked {
+    pub fn tell(&mut self, host: usize, from: PublicKey, message: &Message) -> Checked {
         let (peer, clock) = (Peer(self.serial()), self.hosts[host].clock(self.now));
         let device = &mut self.hosts[host].process().device;
         device.link_up(peer, from);

@@ -10,7 +10,7 @@ use crate::{Checked, Event};
 const SEEDS: u64 = 100_000_000;
 
 /// The first seed of each scene.
-pub const SCENES: [(u64, Scene); 7] = [
+pub const SCENES: [(u64, Scene); 8] = [
     (2_000_000_000, Scene::BriefAnswer),
     (2_100_000_000, Scene::DamageWhileWiped),
     (2_200_000_000, Scene::FullWitness),
@@ -18,6 +18,7 @@ pub const SCENES: [(u64, Scene); 7] = [
     (2_400_000_000, Scene::ForksAtTwoLedgers),
     (2_500_000_000, Scene::RestartsOnConfirmedMoney),
     (2_900_000_000, Scene::CrowdAtStaleKiosk),
+    (3_000_000_000, Scene::NamedOnOldDisk),
 ];
 
 /// The parts in the scenes of a lost disk. Its owner is the last wallet.
@@ -44,6 +45,8 @@ pub enum Scene {
     RestartsOnConfirmedMoney,
     /// A wallet that has lost a block starts in a crowd, beside a certified node that lacks it and whose road then heals.
     CrowdAtStaleKiosk,
+    /// An old phone has forked its owner's chain. She comes back on an old disk, beside a stranger who has her winner's name and not its block.
+    NamedOnOldDisk,
 }
 
 impl Scene {
@@ -58,6 +61,10 @@ impl Scene {
             Self::BriefAnswer | Self::DamageWhileWiped => plan.wallets >= 4 && plan.gateways == 1 && full_wallets >= 2,
             Self::FullWitness => plan.light_wallets > 0 && full_wallets >= 2 && plan.certified.contains(&GATEWAY),
             Self::SlowChecks | Self::RestartsOnConfirmedMoney => plan.light_wallets >= 2 && !plan.certified.is_empty(),
+            Self::NamedOnOldDisk => {
+                let is_honest = plan.liars.is_empty() && !plan.has_forger;
+                plan.wallets >= 3 && plan.gateways == 1 && plan.ledgers == 1 && is_honest
+            }
             Self::ForksAtTwoLedgers => plan.ledgers == 2 && plan.cheats > 0,
             Self::CrowdAtStaleKiosk => plan.wallets >= 5 && plan.gateways == 1 && plan.certified.contains(&KIOSK),
         };
@@ -67,7 +74,7 @@ impl Scene {
     pub(crate) fn adapt(self, plan: &mut Plan) {
         plan.scene = Some(self);
         match self {
-            Self::BriefAnswer | Self::DamageWhileWiped | Self::CrowdAtStaleKiosk => {
+            Self::BriefAnswer | Self::DamageWhileWiped | Self::CrowdAtStaleKiosk | Self::NamedOnOldDisk => {
                 (plan.movements, plan.returns, plan.withholds_receipts) = (0, 0, false);
                 (plan.faults, plan.fault_phase) = (plan.faults / 4, Duration::from_secs(60));
             }
@@ -91,6 +98,7 @@ impl World {
         match scene {
             Scene::BriefAnswer => self.stage_brief_answer(owner),
             Scene::CrowdAtStaleKiosk => self.stage_stale_kiosk(owner),
+            Scene::NamedOnOldDisk => self.stage_named_place(owner),
             Scene::DamageWhileWiped => {
                 self.isolate(STRANGER);
                 self.at_second(8, move |world| {
@@ -204,14 +212,14 @@ impl World {
         Ok(())
     }
 
-    fn order_for_next_start(&mut self, host: usize) {
+    pub fn order_for_next_start(&mut self, host: usize) {
         if self.hosts[host].process.is_some() {
             let order = self.new_order(host);
             self.hosts[host].unanswered.push(order);
         }
     }
 
-    fn at_second(&mut self, second: u64, event: impl FnOnce(&mut Self) -> Checked + 'static) {
+    pub fn at_second(&mut self, second: u64, event: impl FnOnce(&mut Self) -> Checked + 'static) {
         self.after(Duration::from_secs(second), event);
     }
 }

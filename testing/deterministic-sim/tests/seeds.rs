@@ -43,6 +43,7 @@ fn the_promises_hold_in_the_staged_scenes() {
     let sweep = sweep(SCENES.into_iter().flat_map(|(first, _)| first..first + 15), 4, 10);
     assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
     assert!(sweep.coverage.count(Event::LeftAfterAnswer) > 0);
+    assert!(sweep.coverage.count(Event::ShownOwnWinner) > 0);
 }
 
 #[test]

@@ -50,6 +50,17 @@ impl World {
         true
     }
 
+    /// The old phone shows a witness a rival of its owner's last anchored block, if that is later than her first grant.
+    pub fn rival_last_anchored_block(&mut self, host: usize, witness: usize) {
+        let owner = self.hosts[host].address;
+        let last = self.oracle.anchors.keys().rfind(|id| id.account == owner && id.seq > 1);
+        let Some(backup) = last.and_then(|last| self.oracle.blocks[last].prev_id()) else { return };
+        let body = kestrel_lattice::fixture::send(self.hosts[0].address, 1);
+        let head = self.sign_on_old_phone(host, &backup, body.clone());
+        self.oracle.requests.entry(head).or_default().insert(head.hash);
+        self.show_branch_to(witness, host, &backup, vec![body], head);
+    }
+
     /// The old phone has a send with the payee and amount of an anchored one, for the same order or for another.
     /// Says whether the other devices have been left the tags of both. None if there is no such send.
     pub(super) fn bring_look_alike(&mut self) -> Option<bool> {
@@ -145,14 +156,18 @@ impl World {
     }
 
     fn show_branch(&mut self, host: usize, backup: &BlockId, bodies: Vec<Body>, head: BlockId) {
+        let witnesses = Vec::from_iter(self.plan.full_nodes().filter(|other| *other != host));
+        let witness = *self.random.pick(&witnesses).expect("the ledger is a full node");
+        self.show_branch_to(witness, host, backup, bodies, head);
+    }
+
+    fn show_branch_to(&mut self, witness: usize, host: usize, backup: &BlockId, bodies: Vec<Body>, head: BlockId) {
         trace!(self, "{}'S OLD PHONE TURNS UP with {head:?}: {bodies:?}", self.hosts[host].name);
         self.oracle.stored.insert(head.hash);
         let key = self.hosts[host].identity.key.clone();
         let proof = Some(Proof::Signed(key.sign_block(&head)));
         let run = Run { account: head.account, seq: backup.seq + 1, prev: backup.hash, bodies, proof };
         let keep = kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::of_run(run) });
-        let witnesses = Vec::from_iter(self.plan.full_nodes().filter(|other| *other != host));
-        let witness = *self.random.pick(&witnesses).expect("the ledger is a full node");
         self.on(witness, Duration::ZERO, move |world| {
             if !world.is_ledger(witness) {
                 world.drop_in(witness, key.public(), &[keep.into()]);
