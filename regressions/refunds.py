@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """What independent tests found in refunds, and in a stall's takings."""
 
+import shutil
 import tempfile
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
+import guards
 import rig
 from rigs.cases import case, main
 from rigs.console import call, done, funded_phones
@@ -96,6 +99,36 @@ def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: boo
         takings = need(lambda: stall.call(takings_since(21)), "takings")
         taken, due = takings["periods"][0]["taken"], sum(at >= began for at in times)
         return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
+
+
+@case
+def old_disk_hands_over_for_a_refunded_sale(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall starts alone on a backup, and has her guard. With the trigger she has refunded a sale since."""
+    guards.before_start = lambda *_: None
+    advice = []
+    for flags in (["--light"], []):
+        with Programme(binary) as office:
+            office.enrol("payer")
+            office.enrol("stall")
+            funded_phones(office, "payer")
+            office.start("stall", *flags, near="kiosk")
+            need(lambda: office.get("stall", "wallet").get("may_sign"), "readiness")
+            sale = office.pay("payer", "stall", 900)
+            entry = partial(office.get, "stall", f"history/{sale}")
+            need(lambda: entry().get("refundable") and entry().get("claimed"), "final sale")  # noqa: B023
+            office.stop("stall")
+            shutil.copytree(office.dir / "stall", office.dir / "backup")
+            if trigger:
+                office.start("stall", *flags, near="kiosk")
+                done(office, f"POST history/{sale}/refund", at="stall")
+                office.stop("stall")
+            shutil.rmtree(office.dir / "stall")
+            (office.dir / "backup").rename(office.dir / "stall")
+            office.start("stall", *flags)
+            shown = need(lambda: entry().get("advice") and entry(), "advice")  # noqa: B023
+            advice.append((shown["advice"], shown["refundable"]))
+    due = ("wait", False) if trigger else ("accept", True)
+    return advice == [due, due], f"light and full, the advice and `refundable` are {advice}"
 
 
 @case

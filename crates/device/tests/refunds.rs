@@ -210,3 +210,37 @@ fn takings_are_dated_by_arrival_and_after_a_lost_disk_by_the_payers_clock() {
         assert_eq!(taken(&mut mesh), [20, PRICE], "{kinds}");
     }
 }
+
+#[test]
+fn what_an_heir_inherits_is_no_sale() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        mesh.town.close(STRANGER, STALL);
+        mesh.publish_to(LEDGER);
+        mesh.chain(&[LEDGER, GATEWAY, STALL, CUSTOMER]);
+        mesh.wait(10);
+        mesh.pay(CUSTOMER, STALL, PRICE);
+        mesh.within(30, |mesh| mesh.balance(STALL) == 2 * BALANCE + PRICE);
+        for _ in 0..2 {
+            mesh.wait(90);
+            let closed = mesh.address(STRANGER);
+            let inherited = rows(&mut mesh, STALL).into_iter().find(|row| row.id.account == closed).unwrap();
+            assert!(!inherited.is_refundable, "{kinds}");
+            assert_eq!(refund(&mut mesh, &inherited.id), Err(Refusal::NoSale), "{kinds}");
+            let sold = Takings { sales: 1, taken: PRICE, ..Takings::default() };
+            assert_eq!(takings(&mut mesh, STALL, &[0, 2 * MINUTE]), [sold], "{kinds}");
+            restore_in_town(&mut mesh, MemoryDisk::default());
+        }
+    }
+}
+
+#[test]
+fn a_purchase_in_the_first_minute_of_1970_is_a_sale() {
+    for kinds in KINDS {
+        let (mut mesh, _) = sell(kinds);
+        let order = kestrel_wallet::Order { minute: 0, ..mesh.order(STALL, 7) };
+        let sale = mesh.submit(CUSTOMER, &order).unwrap();
+        mesh.wait(30);
+        assert!(row(&mut mesh, STALL, &sale).is_refundable, "{kinds}");
+    }
+}

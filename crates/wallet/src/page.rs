@@ -209,7 +209,7 @@ impl<'a> Page<'a> {
         takings::by_period(self.owner, &*self.view, bounds)
     }
 
-    /// Whether the history still has a final payment to her that came before a minute.
+    /// Whether the history reaches back to final payments to her that came before a minute.
     pub fn has_settled_income_before(&self, minute: u32) -> bool {
         takings::has_settled_income_before(self.owner, &*self.view, minute)
     }
@@ -280,7 +280,9 @@ impl<'a> Page<'a> {
             repays,
             refunds: payment.refunds,
             refund,
-            is_refundable: refund.is_none() && self.owner.check_refundable(&*self.view, &payment).is_ok(),
+            is_refundable: refund.is_none()
+                && self.owner.check_refundable(&*self.view, &payment).is_ok()
+                && !self.owner.lacks_own_block(&*self.view),
             state,
             has_flipped: entry.flipped > 0,
             advice,
@@ -319,6 +321,7 @@ impl<'a> Page<'a> {
             is_counted,
             caught_up: self.view.is_caught_up(),
             may_have_claimed: may_lack_blocks && !state.claimed,
+            may_have_refunded: may_lack_blocks && self.owner.lacks_own_block(&*self.view),
             equivocation: self.view.is_disputed(),
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),

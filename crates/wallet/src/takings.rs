@@ -58,15 +58,20 @@ pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<T
     periods
 }
 
-/// Whether her history has a final payment to her that came before a minute.
+/// Whether the oldest final payments to her in the history came before a minute. Any one payer's clock may be wrong, so most of
+/// them must say so.
 pub(crate) fn has_settled_income_before(owner: &Owner, view: &dyn View, minute: u32) -> bool {
+    const OLDEST: usize = 31;
+    let entries = owner.history().entries().iter();
+    let incomes = entries.filter(|(_, it)| it.direction == Direction::In && it.state.stage() == Stage::Final);
+    let mut oldest = Vec::from_iter(incomes.map(|(number, entry)| (entry.turn, *number)));
+    oldest.sort_unstable();
+    oldest.truncate(OLDEST);
     let came_before = |number: u32| {
         let date = view.listed(number).and_then(|payment| date(owner, view, &view.id_of(number), &payment));
         date.is_some_and(|date| date < minute)
     };
-    let mut entries = owner.history().entries().iter();
-    entries
-        .any(|(number, it)| it.direction == Direction::In && it.state.stage() == Stage::Final && came_before(*number))
+    2 * oldest.iter().filter(|(_, number)| came_before(*number)).count() > oldest.len()
 }
 
 /// A repayment has no date of its own, so after a lost disk it has its sale's.

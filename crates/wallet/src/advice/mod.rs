@@ -42,6 +42,8 @@ pub struct Facts {
     pub is_closed: bool,
     /// The device has just started or lacks blocks of hers, so an old disk may have forgotten her claim of this payment.
     pub may_have_claimed: bool,
+    /// A block that she has signed has not come back, and may be this sale's refund.
+    pub may_have_refunded: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
     pub equivocation: bool,
     /// The payment is new, and the ledger may well decide it within seconds.
@@ -71,7 +73,7 @@ impl Facts {
             return Advice::Risky;
         }
         if stage == Stage::Final {
-            return if self.may_have_claimed { Advice::Wait } else { Advice::Accept };
+            return if self.may_have_claimed || self.may_have_refunded { Advice::Wait } else { Advice::Accept };
         }
         if payment.payer_flag.is_some() || matches!(origin, Origin::Flagged(_)) || check == Check::Failed {
             return Advice::Risky;

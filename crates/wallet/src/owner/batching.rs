@@ -90,7 +90,9 @@ impl Owner {
     pub fn date(&self, view: &dyn View, order: &Order, offered: Option<Day>) -> Order {
         let today = Day::of(order.minute);
         let is_by_day = offered == Some(today) && self.follows_own_send(view);
-        Order { minute: if is_by_day { today.minute_in_send() } else { Day::exact_minute(order.minute) }, ..*order }
+        // A phone that has lost its date starts at the minute that marks an inheritance.
+        let exact = Day::exact_minute(order.minute).max(kestrel_lattice::FORWARDING_MINUTE + 1);
+        Order { minute: if is_by_day { today.minute_in_send() } else { exact }, ..*order }
     }
 
     /// The tag for an order's send, if another disk may have signed after the same block. It comes from the order's key, so two

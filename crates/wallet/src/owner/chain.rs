@@ -19,6 +19,11 @@ impl Owner {
         })
     }
 
+    /// Whether she knows that she has signed a block which her store lacks. It may be the refund of any sale.
+    pub(crate) fn lacks_own_block(&self, view: &dyn View) -> bool {
+        self.comparison.facts(view, self.head(view)).lacks_own_block
+    }
+
     /// Begins the wait for the ledger if her store has been given a head that may be a forgery.
     pub fn review_head(&mut self, view: &dyn View) {
         let Some(head) = self.stored_head(view).filter(|_| view.is_caught_up()) else { return };

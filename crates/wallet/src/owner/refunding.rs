@@ -25,7 +25,9 @@ impl Owner {
     pub(crate) fn is_from_customer(&self, view: &dyn View, payment: &Payment) -> bool {
         let agency = view.network().agency_address();
         let is_income = payment.payee == self.address && payment.payer != self.address;
-        is_income && payment.payer != agency && self.address != agency && payment.refunds.is_none()
+        let original = payment.repays.and_then(|repays| view.payment(&repays.send)).unwrap_or(*payment);
+        let is_trade = original.refunds.is_none() && !payment.is_inheritance();
+        is_income && is_trade && payment.payer != agency && self.address != agency
     }
 
     /// Refuses all but a purchase from her whose money has arrived for good.

@@ -18,6 +18,7 @@ const CONTEXT: Facts = Facts {
     has_road: true,
     is_counted: true,
     may_have_claimed: false,
+    may_have_refunded: false,
     equivocation: false,
     at_risk: 0,
     lacks_a_sale: false,

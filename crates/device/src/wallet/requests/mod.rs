@@ -23,6 +23,9 @@ use self::open::OpenRequests;
 pub use self::open::TillSale;
 use crate::{Context, Node, Wallet};
 
+/// A calendar that is so far behind the ledger's has been reset, as by a flat battery.
+const RESET_CLOCK_MINUTES: u32 = 7 * 24 * 60;
+
 /// A request looks at so many of the payments that came before it, since a customer may have paid early.
 const EARLIER_INCOMES: usize = 50;
 
@@ -223,7 +226,13 @@ impl<D: Disk> Wallet<D> {
         }
         let is_catching_up = !self.requests.was_ready || !self.may_sign(node);
         // A clock that has been reset must not date a late sale before the end.
-        let minute = self.calendar.minute.max(node.end_of_selling());
+        let mut minute = self.calendar.minute.max(node.end_of_selling());
+        // Nor may it date one days before a state root that she holds already.
+        if let (Some(own), Some(root)) = (minute, node.state_root())
+            && own.saturating_add(RESET_CLOCK_MINUTES) < root.minute
+        {
+            minute = Some(root.minute);
+        }
         if let Some(account) = &mut self.account {
             account.owner.note_arrivals(&*node.role.view(), sends, minute, is_catching_up);
         }
