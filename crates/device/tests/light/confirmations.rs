@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_device::Message;
-use kestrel_lattice::{BlockId, Body, Verdict};
+use kestrel_device::{Message, WinnerMessage};
+use kestrel_lattice::{BlockId, Body, Hash, Verdict, WinnerBatch};
 use kestrel_light::{Confirmation, Message as Light, Report};
 use kestrel_proof::{Evidence, Judgement};
 use kestrel_store::MemoryDisk;
@@ -780,4 +780,35 @@ fn confirmed_money_is_set_apart_from_her_balance_once_every_copy_of_its_chain_is
     mesh.chain(&[LEDGER, KIOSK, STALL]);
     mesh.wait(600);
     assert_eq!(spendable(&mesh) - undelivered(&mesh), BALANCE, "her balance has money that is on no disk");
+}
+
+#[test]
+fn a_named_winner_before_a_confirmed_payment_makes_the_wallet_ask_at_once() {
+    let mut mesh = Mesh::new("LGllG");
+    (0..HUGE).for_each(|_| _ = mesh.town.send(TRADER, 0, 1));
+    let loser = mesh.town.send(PAYER, 0, 1);
+    mesh.town.pay(TRADER, PAYER, 100);
+    let send = mesh.town.send(PAYER, STALL, PRICE);
+    mesh.publish_to(KIOSK);
+    mesh.join(KIOSK, STALL);
+    mesh.within(2, |mesh| mesh.is_claimed(STALL, &send));
+    mesh.wait(10);
+
+    let fixture = &mesh.town.fixture;
+    let winner = BlockId { hash: Hash::default(), ..loser };
+    let batch = WinnerBatch::sign(&fixture.network, &fixture.ledger, (99, Hash::default()), vec![winner]);
+    let name = Message::from(WinnerMessage::of(&fixture.network, batch)).encode();
+    let tell = |mesh: &mut Mesh, from, to| {
+        let (peer, now) = (mesh.link_between(from, to), mesh.uptime(to));
+        mesh[to].receive(peer, &name, now);
+    };
+    // The kiosk's own report is lost, as if the wallet's watch were at another node.
+    mesh.meddle(|_, to, message| if to == STALL { Vec::new() } else { vec![message] });
+    tell(&mut mesh, STALL, KIOSK);
+    mesh.wait(2);
+    mesh.stop_meddling();
+    assert_eq!(confirmed(&mesh, STALL, &send), Some(Verdict::Applied));
+
+    tell(&mut mesh, KIOSK, STALL);
+    mesh.within(2, |mesh| mesh[STALL].payment(&send) == Some(Judgement::DEAD));
 }

@@ -2,7 +2,9 @@
 //!
 //! They are not in the wallet's log. The device keeps them in a file of their own, and hands them over at each start.
 
-use kestrel_lattice::{Keyring, StoredWinners, WinnerBatch};
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Keyring, StoredWinners, WinnerBatch};
 use kestrel_sync::Clock;
 
 use super::LightWallet;
@@ -23,6 +25,16 @@ impl LightWallet {
         self.review(clock, false);
         for account in &changes.accounts {
             self.watch_tips(clock, *account);
+        }
+        batch.winners.iter().for_each(|winner| self.ask_about_payments_beyond(winner));
+    }
+
+    /// A confirmed payment comes without its payer's chain, so the name cannot show which branch it is on. A full node can.
+    fn ask_about_payments_beyond(&mut self, winner: &BlockId) {
+        for (send, entry) in self.payments.open_from(winner.account) {
+            if send.seq > winner.seq && !entry.judgement.is_final && !self.holdings.held.holds(send) {
+                self.watches.add(*send, Duration::ZERO, false);
+            }
         }
     }
 
