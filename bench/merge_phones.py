@@ -12,7 +12,8 @@ singles_s            It also has singly each checkpoint that came in a roll-up. 
 final_s              Side b's sends are final at the far node. Both figures ask about a sample and the last sends.
 phones               [p50, p90, p99, last] of when a cheated wallet shows the cheat as flagged and all its payments as
                      lost, and of when a wallet shows all its earlier payments as final.
-sales                The same, from each order, for the stall's first advice other than to wait, and for finality.
+sales                The same, from each order, for the payer's signature, for the stall's first sight of the payment,
+                     for its first advice other than to wait, and for finality.
                      Orders name a bare address, so they include the look-up of a payee. Five cheats keep buying.
 spent_accepted       Their sales that were accepted and lost, though ordered after the far node knew of the fork.
 shares               Where the time went, until the two nodes agreed and afterwards (merge_meter.py).
@@ -61,6 +62,7 @@ class Sale:
     stall: Node
     began: float
     id: str | None = None
+    signed_at: float | None = None
 
 
 def since(began: float, at: float | None) -> float | None:
@@ -74,6 +76,10 @@ async def shown_balance(node: Node, owner: Node) -> float:
 
 def is_final(answer: Answer) -> bool:
     return answer.is_final
+
+
+def is_told(answer: Answer) -> bool:
+    return answer.advice != "wait"
 
 
 class Run:
@@ -162,7 +168,8 @@ class Run:
                 sale.kind = "refused"
                 return
             sale.id = answer.get("id")
-            await asyncio.sleep(1)
+            await asyncio.sleep(0 if sale.id else 1)
+        sale.signed_at = now()
 
     async def trade(self, kind: str, markets: list[list[Node]], rate: float) -> None:
         """Open loop: each order is placed on time, and timed from then."""
@@ -278,7 +285,13 @@ class Run:
         return {
             "count": len(sales),
             "first_advice": Counter(next((it for it in each if it != "wait"), "none") for each in advice),
-            "told_s": ranks(self.sale_wait(sale, lambda it: it.advice != "wait") for sale in sales),
+            "signed_s": ranks(since(sale.began, sale.signed_at) for sale in sales),
+            "seen_s": ranks(self.sale_wait(sale, lambda _: True) for sale in sales),
+            "told_s_p50_by_minute": [
+                ranks(self.sale_wait(it, is_told) for it in sales if (it.began - self.began) // 60 == minute)[:1]
+                for minute in range(math.ceil(max((sale.began - self.began for sale in sales), default=0) / 60))
+            ],
+            "told_s": ranks(self.sale_wait(sale, is_told) for sale in sales),
             "final_s": ranks(self.sale_wait(sale, is_final) for sale in sales),
         }
 

@@ -238,6 +238,9 @@ impl<D: Disk> Device<D> {
 
     fn hear_report(&mut self, peer: Peer, label: u32, mut report: Box<Report>) {
         self.check_handover(&mut report);
+        if self.cx.transport.relay.awaits_check(peer, label) {
+            self.expedite_lacking_chains(&report.signed.confirmation.blocks);
+        }
         let is_for_head = self.wallet.hear_head_report(&mut self.node, &mut self.cx, peer, &report);
         let head_query = self.cx.transport.relay.head_query(label);
         let Some(report) = self.wallet.correct_head_report(&mut self.node, &mut self.cx, peer, head_query, report)

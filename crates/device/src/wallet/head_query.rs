@@ -137,7 +137,9 @@ impl<D: Disk> Wallet<D> {
         }
         let shortcut = cx.transport.shortcuts.next_hop().and(cx.transport.shortcuts.route());
         let has_kiosk = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
-        if queries.shortcut.review(&cx.clock, &cx.start_up, has_kiosk, cx.transport.relay.has_head_query()) {
+        let has_backlog = node.role.wallet().is_some_and(|wallet| wallet.has_node_with_backlog(&cx.clock));
+        let stands = cx.transport.relay.has_head_query();
+        if queries.shortcut.review(&cx.clock, &cx.start_up, has_kiosk, stands, has_backlog) {
             queries.answered_by = Some(Destination::Certified);
         }
         let Some(towards) = cx.transport.router.route().map(|route| route.destination) else { return };

@@ -24,10 +24,18 @@ pub(crate) enum HeadShortcut {
 
 impl HeadShortcut {
     /// `is_open` says whether there is a shortcut to a certified node, and `stands` whether her last query does.
+    /// If that node `has_backlog`, neither it nor the ledger answers for the first two minutes of the merge.
     /// Returns whether the answer has been revoked.
     ///
     /// After a staggered start every kiosk is late. If their crowds all left for the gateway, they would keep the stamps off the road.
-    pub fn review(&mut self, clock: &Clock, start_up: &StartUp, is_open: bool, stands: bool) -> bool {
+    pub fn review(
+        &mut self,
+        clock: &Clock,
+        start_up: &StartUp,
+        is_open: bool,
+        stands: bool,
+        has_backlog: bool,
+    ) -> bool {
         let (gap, patience) = if start_up.was_staggered() {
             (Timer::SettlementStall, Timer::FirstStamp)
         } else {
@@ -39,7 +47,8 @@ impl HeadShortcut {
                     *open_at = clock.now();
                 }
                 let is_lost = !is_open && clock.expired(gap, *open_at);
-                let patience = patience.period().max(Timer::LongestQueue.period() + clock.overload_delay());
+                let delay = if has_backlog { 2 * Timer::Hearsay.period() } else { clock.overload_delay() };
+                let patience = patience.period().max(Timer::LongestQueue.period() + delay);
                 if is_lost || clock.reached(*at + patience) {
                     *self = Self::Left(clock.now());
                 }

@@ -13,35 +13,36 @@ use kestrel_wallet::Check;
 
 use crate::rig::{Dice, LEDGER, Mesh};
 
-const GATEWAY: usize = 1;
+pub const GATEWAY: usize = 1;
 /// The certified node at the valley's end of the bridge.
-const FAR: usize = 2;
-const FIRST: usize = 3;
-const CROWD: usize = 40;
+pub const FAR: usize = 2;
+pub const FIRST: usize = 3;
+pub const CROWD: usize = 40;
 /// Enough blocks for a bundle that is fetched in pieces.
-const LARGE: usize = 10_000;
+pub const LARGE: usize = 10_000;
 /// The bytes a second of a bridge on which queries get their least, 500.
 const NARROW: u32 = 1_000;
 
-struct Valley {
-    mesh: Mesh,
-    wallets: Range<usize>,
+pub struct Valley {
+    pub mesh: Mesh,
+    pub wallets: Range<usize>,
     /// What each wallet paid while it was cut off.
-    sends: Vec<(usize, BlockId)>,
+    pub sends: Vec<(usize, BlockId)>,
 }
 
 /// What wallets have sent across the bridge, and got back.
 #[derive(Debug, Default)]
-struct Tally {
-    watches: usize,
+pub struct Tally {
+    pub watches: usize,
+    pub head_queries: usize,
     floods: usize,
-    query_bytes: usize,
+    pub query_bytes: usize,
     report_bytes: usize,
 }
 
 /// Each wallet is linked to the one that is `rows` before it, and the first of each row to the far node. They have traded
 /// while cut off, and so many blocks have been settled on the gateway's side.
-fn valley(size: usize, rows: usize, backlog: usize) -> Valley {
+pub fn valley(size: usize, rows: usize, backlog: usize) -> Valley {
     valley_that_loses(size, rows, backlog, |_| false)
 }
 
@@ -74,11 +75,11 @@ fn valley_that_loses(size: usize, rows: usize, backlog: usize, is_lost: fn(&Mess
     Valley { mesh, wallets, sends }
 }
 
-fn lose(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) {
+pub fn lose(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) {
     mesh.meddle(move |_, _, message| if is_lost(&message) { Vec::new() } else { vec![message] });
 }
 
-fn is_piece(message: &Message) -> bool {
+pub fn is_piece(message: &Message) -> bool {
     matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Piece(..))))
 }
 
@@ -87,7 +88,7 @@ fn is_relayed_shortcut(message: &Message) -> bool {
 }
 
 /// Raises the bridge. The bundle is on offer for as long as its pieces are `is_lost`.
-fn meet(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<RefCell<Tally>> {
+pub fn meet(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<RefCell<Tally>> {
     let tally = Rc::<RefCell<Tally>>::default();
     // The far node's own stand-in asks the gateway, as one wallet.
     let (shared, far) = (tally.clone(), mesh.address(FAR));
@@ -96,6 +97,7 @@ fn meet(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<RefCell<Tally>> {
         match ((from, to), message) {
             ((FAR, GATEWAY), Message::Light(Light::Query { query, .. })) if query.question.asker != far => {
                 tally.watches += usize::from(matches!(query.question.request, Request::Watch(_)));
+                tally.head_queries += usize::from(query.question.is_head_query());
                 tally.query_bytes += bytes;
             }
             ((FAR, GATEWAY), Message::Light(Light::FloodedQuery(it))) if it.query.question.asker != far => {

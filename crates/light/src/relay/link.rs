@@ -13,6 +13,8 @@ use super::flow::Held;
 
 /// So many of one neighbour's queries may be under way at once, and so many of those may want proofs. That bounds how long
 /// its queries can keep any other neighbour's waiting, here and at every device further on.
+///
+/// Head queries have a window of their own. A node holds them for minutes during a merge, and they then fill no link.
 const WINDOW: usize = 256;
 const WINDOW_FOR_PROOFS: usize = 24;
 /// A link may have so many queries that can still get reports, and so many bytes of those that have had none.
@@ -37,6 +39,7 @@ struct Unanswered {
     since: Duration,
     bytes: usize,
     wants_proofs: bool,
+    is_head_query: bool,
 }
 
 impl Link {
@@ -91,17 +94,22 @@ impl Link {
         is_wanted: impl Fn(&Held) -> bool,
         is_urgent: impl Fn(&Held) -> bool,
     ) -> Option<(u32, Held)> {
-        let (mut under_way, mut for_proofs) = (0, 0);
+        let (mut for_heads, mut others, mut for_proofs) = (0, 0, 0);
         for query in self.unanswered.values().filter(|it| clock.now() < it.since + Timer::LostQuery.period()) {
-            under_way += 1;
+            for_heads += usize::from(query.is_head_query);
+            others += usize::from(!query.is_head_query);
             for_proofs += usize::from(query.wants_proofs);
         }
-        let has_room = |held: &Held| under_way < WINDOW && (for_proofs < WINDOW_FOR_PROOFS || !held.wants_proofs());
+        let has_room = |held: &Held| {
+            let under_way = if held.query.question.is_head_query() { for_heads } else { others };
+            under_way < WINDOW && (for_proofs < WINDOW_FOR_PROOFS || !held.wants_proofs())
+        };
         let index = self.queue.iter().position(|(_, held)| is_wanted(held) && (has_room(held) || is_urgent(held)))?;
         let (label, held) = self.queue.remove(index)?;
         self.admitted.insert((clock.now(), label));
         let (since, bytes, wants_proofs) = (clock.now(), held.bytes, held.wants_proofs());
-        self.unanswered.insert(label, Unanswered { since, bytes, wants_proofs });
+        let is_head_query = held.query.question.is_head_query();
+        self.unanswered.insert(label, Unanswered { since, bytes, wants_proofs, is_head_query });
         Some((label, held))
     }
 

@@ -61,10 +61,11 @@ impl Rationing {
         }
     }
 
-    /// A query of so many bytes has been let through.
-    pub fn note_query(&mut self, clock: &Clock, bytes: usize) {
+    /// A query of so many bytes has been let through. A check brings its payer's chain, and is four times the size of its
+    /// report. It counts half, so that a catchment's peak of sales fits.
+    pub fn note_query(&mut self, clock: &Clock, query: &Query, bytes: usize) {
         if matches!(self.ration, Some(Ration::Bridge(_))) {
-            self.spend(clock, Direction::Queries, bytes);
+            self.spend(clock, Direction::Queries, if query.question.is_check() { bytes / 2 } else { bytes });
         }
         self.spend(clock, Direction::Reports, BARE_REPORT_BYTES);
     }

@@ -8,9 +8,10 @@ use crate::Message;
 
 impl Server {
     /// Since the head query that has just been added came, the ledger has said that it has no block of the asker's after `seq`.
-    pub fn note_stamped(&mut self, arrival: &Arrival, seq: u32) {
+    /// It had then signed this checkpoint.
+    pub fn note_stamped(&mut self, arrival: &Arrival, seq: u32, checkpoint: u64) {
         if let Some(subscription) = self.subscriptions.get_mut(&(arrival.peer, arrival.label)) {
-            subscription.stamped_to = Some(seq);
+            (subscription.stamped_to, subscription.least_root) = (Some(seq), checkpoint);
         }
     }
 

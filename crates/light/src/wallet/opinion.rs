@@ -93,6 +93,13 @@ pub(super) struct Delays {
     revision: u64,
 }
 
+impl Delays {
+    /// Each payment, with when its check began unless its time is up.
+    pub fn iter(&self) -> impl Iterator<Item = (BlockId, Option<Duration>)> {
+        self.since.iter().map(|(send, since)| (*send, *since))
+    }
+}
+
 impl LightWallet {
     /// Ends the delays that have lasted as long as a check may. A later word still counts.
     pub(super) fn end_delays(&mut self, clock: &Clock) {

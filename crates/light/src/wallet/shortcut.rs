@@ -120,7 +120,7 @@ impl Shortcut {
     }
 
     /// Whether the node there has a backlog, and has not yet had all its time for that.
-    fn awaits_backlog(&self, clock: &Clock) -> bool {
+    pub fn awaits_backlog(&self, clock: &Clock) -> bool {
         self.backlog.is_some_and(|(_, since)| !clock.expired(Timer::ClaimedCheckpoints, since))
     }
 

@@ -11,7 +11,7 @@ use crate::Standing;
 use crate::query::MOST_BLOCKS;
 
 /// A query is filled up to so many blocks with those that are not due.
-const IDLE_BLOCKS: usize = 8;
+pub(super) const IDLE_BLOCKS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Watches {

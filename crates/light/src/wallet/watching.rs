@@ -301,6 +301,9 @@ impl LightWallet {
             return Timer::OthersDelivery.period();
         }
         if self.wants(clock, id, watch).is_empty() && !self.must_deliver(clock, id, watch) {
+            if self.has_node_with_backlog(clock) && self.can_wait_for_backlog(id, watch) {
+                return Timer::ClaimedCheckpoints.period();
+            }
             // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
             let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
             if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {

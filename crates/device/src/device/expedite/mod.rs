@@ -12,7 +12,7 @@ mod queue;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Run};
-use kestrel_light::Destination;
+use kestrel_light::{Destination, Standing};
 use kestrel_proof::{Builder, Conflict, Evidence, FullProver, Prover};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
@@ -72,6 +72,18 @@ impl<D: Disk> Device<D> {
         let Some(full) = self.node.full() else { return };
         if !is_shown(&full.lattice, conflict) && !full.standings.clears(conflict) {
             self.expediter.push(self.cx.clock.now(), Some(peer), proof);
+        }
+    }
+
+    /// A stall may not hold its payer's chain, and the gateway would get that only with this node's backlog. So if its answer
+    /// to a check says that it lacks a payment, the chain goes ahead, in time for the stall's next check.
+    pub(crate) fn expedite_lacking_chains(&mut self, words: &[Standing]) {
+        let Some(full) = self.node.role.full().filter(|full| full.has_backlog()) else { return };
+        let prover = FullProver::new(&full.lattice, None);
+        for word in words.iter().filter(|word| word.judgement.is_none() && full.lattice.find(&word.id).is_some()) {
+            let held = word.head.map_or(0, |head| head.seq);
+            let evidence = evidence_of(&prover, &word.id, held, Part::Chain.blocks(&word.id, held));
+            self.expediter.push(self.cx.clock.now(), None, evidence);
         }
     }
 

@@ -37,6 +37,11 @@ impl Bridge {
 }
 
 impl<D: Disk> Full<D> {
+    /// Whether it tells its wallets that it has a backlog.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.bridge.has_backlog()
+    }
+
     /// Sets the ration, and decides whether wallets are told of a backlog.
     pub(super) fn review_bridge(&mut self, cx: &mut Context<D>) {
         let route = cx.transport.router.route().filter(|route| route.destination == Destination::Ledger);

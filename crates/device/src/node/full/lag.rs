@@ -20,7 +20,7 @@ use kestrel_wallet::full::Lag;
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
 use super::Full;
-use super::serving::BEHIND;
+use super::serving::{BEHIND, is_gateway};
 use crate::{Context, Node};
 
 /// A download is given back at most so much time. A month of everybody's payments takes about eight hours of one radio link.
@@ -176,7 +176,8 @@ impl<D: Disk> Full<D> {
         if has_caught_up && is_connected {
             self.lattice.drop_moot_backlogs();
         }
-        self.lattice.set_merging(is_merging);
+        // A whole valley's checks wait for a gateway's word, and each brings its payer's head.
+        self.lattice.set_merging(is_merging && !is_gateway(cx));
         let has_disputes = self.lattice.review_disputes();
         let awaits_disputes = watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints);
         if has_disputes && !awaits_disputes {

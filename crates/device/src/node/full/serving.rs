@@ -8,7 +8,7 @@ use kestrel_light::{
     Ability, Answerer, Arrival, Confirmation, Destination, Errand, ErrandKind, Floor, Hello, Host, Item, Message,
     Purpose, Query, Report, Server, SlotKey, Want, Way,
 };
-use kestrel_proof::{Base, Builder, Evidence, Forged, FullProver, Prover, Verified};
+use kestrel_proof::{Base, Builder, Evidence, Flags, Forged, FullProver, Prover, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Budgets, Clock, Meter, Peer, Timer, cap};
 
@@ -197,7 +197,7 @@ impl Serving {
 }
 
 /// Whether queries end here although the route goes on to the ledger.
-fn is_gateway<D: Disk>(cx: &Context<D>) -> bool {
+pub(super) fn is_gateway<D: Disk>(cx: &Context<D>) -> bool {
     cx.transport.router.answers() && cx.transport.router.next_hop().is_some()
 }
 
@@ -337,6 +337,19 @@ impl<D: Disk> Full<D> {
         self.serving.destination == Some(Destination::Certified) && !is_gateway(cx)
     }
 
+    /// Whether a check names a payment whose payer has cheated in this node's blocks, which the gateway may not have yet.
+    fn must_warn(&self, query: &Query) -> bool {
+        if !self.bridge.has_backlog() || !query.question.is_check() {
+            return false;
+        }
+        let (lattice, flags) = (&self.lattice, Flags::new(&self.lattice, &self.standings));
+        let has_rival = |id: &BlockId| {
+            let winner = lattice.account(&id.account).and_then(|account| lattice.winner(account, id.seq));
+            winner.is_some_and(|at| lattice.id(at) != *id)
+        };
+        query.question.blocks().iter().any(|id| flags.of_block(id).is_some() || has_rival(id))
+    }
+
     /// Whether a query ends here.
     pub(super) fn answers(&mut self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
@@ -351,7 +364,7 @@ impl<D: Disk> Full<D> {
         }
         // The node has given its word on the shortcut, and the check has come this way for the gateway's.
         let has_given_word = self.serving.is_shortcut && (self.is_fresh(cx) || self.bridge.has_backlog());
-        let is_for_gateway = has_given_word && !query.question.blocks().is_empty();
+        let is_for_gateway = has_given_word && !query.question.blocks().is_empty() && !self.must_warn(query);
         cx.transport.router.ends_here(peer, query)
             || query.question.is_check() && destination.is_trusted() && !is_for_gateway
     }

@@ -35,6 +35,9 @@ use crate::message::standing::{BURST, StandingMessage, key_tag};
 use crate::node::any_role::AnyRole;
 use crate::{Context, Node, Offence, WinnerMessage};
 
+/// A relay passes a message on only once it has all of it. A whole burst in one would cost all that follows a second at each link.
+const STANDINGS_A_MESSAGE: usize = 16;
+
 impl Table for Standings {
     type Item = AccountStanding;
 
@@ -115,10 +118,11 @@ impl<D: Disk> StandingService<D> {
             cx.note_sync(synced);
         }
         for (peer, part) in self.gossip.poll(&cx.clock, role.standings(), |_| Vec::new()) {
-            cx.send(
-                peer,
-                StandingMessage { summaries: part.summaries, ..StandingMessage::of(role.network(), part.items) },
-            );
+            let mut items = part.items;
+            while items.len() > STANDINGS_A_MESSAGE {
+                cx.send(peer, StandingMessage::of(role.network(), items.drain(..STANDINGS_A_MESSAGE).collect()));
+            }
+            cx.send(peer, StandingMessage { summaries: part.summaries, ..StandingMessage::of(role.network(), items) });
         }
     }
 

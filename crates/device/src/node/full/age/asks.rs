@@ -27,12 +27,14 @@ impl<D: Disk> Full<D> {
     /// Hands the head queries whose stamps count to the server.
     pub(in crate::node::full) fn release_stamped_queries(&mut self, cx: &mut Context<D>) {
         self.review_leases(cx);
-        let root = self.roots.proving_root().map_or(0, |root| root.number);
+        let proved = self.roots.proving_root().map_or(0, |root| root.number);
+        // The askers would give up long before the backlog has come, and each would then ask across the bridge.
+        let root = if self.bridge.has_backlog() { u64::MAX } else { proved };
         for query in self.serving.kiosk_queries.take_ready(cx.clock.now(), root) {
-            let stamped = query.stamped_asker();
+            let stamped = query.stamp();
             self.serving.server.add(&cx.clock, query.arrival, query.question, query.digest);
-            if let Some(asker) = stamped {
-                self.serving.server.note_stamped(&query.arrival, asker.seq);
+            if let Some((asker, checkpoint)) = stamped {
+                self.serving.server.note_stamped(&query.arrival, asker.seq, checkpoint);
             }
         }
     }

@@ -1,8 +1,9 @@
 //! The head queries that a certified node answers in the ledger's name, though it is no gateway.
 //!
 //! It does so only on a stamp whose challenge left after the query had come, and in which the ledger says that it has no later
-//! block of the asker's. The node must also prove accounts at that stamp's checkpoint, since the root that it names tells an
-//! old disk how much has been settled. If any node on the way has a later block, the answer is in this node's own name.
+//! block of the asker's. The root that it names tells an old disk how much has been settled. So the node waits until it proves
+//! accounts at that stamp's checkpoint, or names that checkpoint if it has a backlog.
+//! If any node on the way has a later block, the answer is in this node's own name.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -42,9 +43,9 @@ enum Stage {
 }
 
 impl KioskQuery {
-    /// Its asker, if the answer may be in the ledger's name.
-    pub fn stamped_asker(&self) -> Option<Asker> {
-        if matches!(self.stage, Stage::Stamped(..)) { Some(self.asker) } else { None }
+    /// Its asker and the stamp's checkpoint, if the answer may be in the ledger's name.
+    pub fn stamp(&self) -> Option<(Asker, u64)> {
+        if let Stage::Stamped(_, checkpoint) = self.stage { Some((self.asker, checkpoint)) } else { None }
     }
 
     fn wants_challenge(&self, now: Duration, upstream: Peer) -> bool {
