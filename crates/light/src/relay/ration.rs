@@ -1,6 +1,6 @@
 //! The share of the route's first link that neighbours' queries get while a backlog needs the rest.
 //!
-//! However many wallets ask, the queries that are let through and the reports on them stay within one rate. New payments go
+//! However many wallets ask, the queries that are let through and the reports on them stay within one rate, or for a while twice that. New payments go
 //! first, and otherwise the neighbours take turns. See `journal/merge-with-phones.md` and `journal/whole-valley.md`.
 
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(super) struct Rationing {
     ration: Option<Ration>,
     /// In milliseconds of the ration.
     spent: Meter<Direction>,
+    /// The same for checks alone. At a bridge they wait for nothing else, since one large report can use up a minute.
+    spent_by_checks: Meter<Direction>,
     /// The neighbour whose query was last let through.
     last_turn: Peer,
     /// Since when some query has always been waiting for the ration.
@@ -43,8 +45,8 @@ pub(super) struct Rationing {
 
 impl Default for Rationing {
     fn default() -> Self {
-        let spent = Meter::new(BURST_MILLIS, Duration::from_millis(1));
-        Self { ration: None, spent, last_turn: Peer(0), short_since: None }
+        let [spent, spent_by_checks] = [(); 2].map(|()| Meter::new(BURST_MILLIS, Duration::from_millis(1)));
+        Self { ration: None, spent, spent_by_checks, last_turn: Peer(0), short_since: None }
     }
 }
 
@@ -64,31 +66,38 @@ impl Rationing {
     /// A query of so many bytes has been let through. A check brings its payer's chain, and is four times the size of its
     /// report. It counts half, so that a catchment's peak of sales fits.
     pub fn note_query(&mut self, clock: &Clock, query: &Query, bytes: usize) {
+        let is_check = query.question.is_check();
         if matches!(self.ration, Some(Ration::Bridge(_))) {
-            self.spend(clock, Direction::Queries, if query.question.is_check() { bytes / 2 } else { bytes });
+            self.spend(clock, Direction::Queries, is_check, if is_check { bytes / 2 } else { bytes });
         }
-        self.spend(clock, Direction::Reports, BARE_REPORT_BYTES);
+        self.spend(clock, Direction::Reports, is_check, BARE_REPORT_BYTES);
     }
 
     /// A report has come for a neighbour.
-    pub fn note_report(&mut self, clock: &Clock, report: &Report) {
+    pub fn note_report(&mut self, clock: &Clock, report: &Report, is_check: bool) {
         let bytes = match self.ration {
             None => return,
             Some(Ration::Uplink(_)) => report.evidence.bytes(),
             Some(Ration::Bridge(_)) if report.signed.confirmation.counter > 1 => report.bytes(),
             Some(Ration::Bridge(_)) => report.bytes().saturating_sub(BARE_REPORT_BYTES),
         };
-        self.spend(clock, Direction::Reports, bytes);
+        self.spend(clock, Direction::Reports, is_check, bytes);
     }
 
-    fn spend(&mut self, clock: &Clock, direction: Direction, bytes: usize) {
+    fn spend(&mut self, clock: &Clock, direction: Direction, is_check: bool, bytes: usize) {
         if let Some(Ration::Uplink(rate) | Ration::Bridge(rate)) = self.ration {
-            self.spent.spend(clock.now(), direction, 1000 * bytes as u64 / u64::from(rate));
+            let millis = 1000 * bytes as u64 / u64::from(rate);
+            self.spent.spend(clock.now(), direction, millis);
+            if is_check {
+                self.spent_by_checks.spend(clock.now(), direction, millis);
+            }
         }
     }
 
-    fn has_room(&self, clock: &Clock) -> bool {
-        [Direction::Queries, Direction::Reports].iter().all(|direction| self.spent.left(clock.now(), direction) > 0)
+    fn has_room(&self, clock: &Clock, is_check: bool) -> bool {
+        let has_own_meter = is_check && matches!(self.ration, Some(Ration::Bridge(_)));
+        let spent = if has_own_meter { &self.spent_by_checks } else { &self.spent };
+        [Direction::Queries, Direction::Reports].iter().all(|direction| spent.left(clock.now(), direction) > 0)
     }
 }
 
@@ -110,13 +119,8 @@ impl Relay {
             self.rationing.short_since = None;
             return;
         }
-        while self.rationing.has_room(clock) {
-            if !self.take_turn(clock, network, |query| query.question.is_check())
-                && !self.take_turn(clock, network, |_| true)
-            {
-                break;
-            }
-        }
+        while self.rationing.has_room(clock, true) && self.take_turn(clock, network, |it| it.question.is_check()) {}
+        while self.rationing.has_room(clock, false) && self.take_turn(clock, network, |it| !it.question.is_check()) {}
         if self.links.values().any(|link| link.has_queue()) {
             self.rationing.short_since.get_or_insert(clock.now());
         } else {
@@ -135,5 +139,20 @@ impl Relay {
             }
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_report_on_a_watch_holds_up_no_check_at_a_bridge() {
+        let (clock, later) = (Clock::at(Duration::ZERO), Clock::at(Duration::from_secs(30)));
+        let mut rationing = Rationing { ration: Some(Ration::Bridge(2_000)), ..Rationing::default() };
+        rationing.spend(&clock, Direction::Reports, false, 100_000);
+        assert!(rationing.has_room(&clock, true) && !rationing.has_room(&later, false));
+        rationing.spend(&clock, Direction::Reports, true, 4_000);
+        assert!(!rationing.has_room(&clock, true) && rationing.has_room(&later, true));
     }
 }
