@@ -75,7 +75,7 @@ fn valley_that_loses(size: usize, rows: usize, backlog: usize, is_lost: fn(&Mess
     Valley { mesh, wallets, sends }
 }
 
-pub fn lose(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) {
+fn lose(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) {
     mesh.meddle(move |_, _, message| if is_lost(&message) { Vec::new() } else { vec![message] });
 }
 

@@ -11,7 +11,7 @@ use kestrel_proof::Evidence;
 use kestrel_sync::session;
 use kestrel_wallet::Check;
 
-use super::bridge::{CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, is_piece, lose, meet, valley};
+use super::bridge::{CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, is_piece, meet, valley};
 use crate::rig::{Dice, LEDGER, Mesh};
 
 const ROWS: usize = 4;
@@ -116,28 +116,14 @@ fn head_queries_that_a_node_holds_do_not_delay_a_sale() {
 #[test]
 fn a_stall_asks_again_if_the_gateway_could_not_yet_judge_its_sale() {
     let mut mesh = valley_with_own_backlog();
-    meet(&mut mesh, is_piece);
-    let kept = Rc::new(RefCell::new(Vec::new()));
-    let shared = kept.clone();
-    mesh.meddle(move |from, _, message| match message {
-        Message::Session(session::Message::Heads(..)) if from == FAR => {
-            shared.borrow_mut().push(message);
-            Vec::new()
-        }
-        _ if is_piece(&message) => Vec::new(),
-        _ => vec![message],
-    });
+    meet(&mut mesh, |message| is_piece(message) || matches!(message, Message::Session(session::Message::Heads(..))));
     mesh.wait(20);
     let words = record_gateway_s_words(&mut mesh);
     let send = sell(&mut mesh, PAYER, STALL);
-    mesh.wait(7);
+    mesh.wait(3);
     assert!(words.borrow().iter().any(|word| word.id == send && word.is_disputed()), "{words:?}");
-    assert_eq!(mesh.check(STALL, &send), Check::Delayed);
-
-    mesh.pay(GATEWAY, FIRST + CROWD, 1);
-    lose(&mut mesh, is_piece);
-    kept.take().into_iter().for_each(|heads| mesh.say(FAR, GATEWAY, heads));
-    mesh.within(30, |mesh| mesh.check(STALL, &send) == Check::Passed);
+    assert_eq!(mesh.check(STALL, &send), Check::Pending);
+    mesh.within(10, |mesh| mesh.check(STALL, &send) == Check::Passed);
 }
 
 #[test]
