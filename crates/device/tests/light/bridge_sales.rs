@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_device::{Message, WinnerMessage};
 use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict, WinnerBatch};
-use kestrel_light::{Message as Light, Query, Question, Request, Standing, Way};
+use kestrel_light::{Item, Message as Light, Query, Question, Request, Standing, Way};
 use kestrel_proof::Evidence;
 use kestrel_sync::session;
 use kestrel_wallet::Check;
@@ -201,11 +201,18 @@ fn the_far_node_answers_a_crowd_s_head_queries_by_a_stamp_before_it_has_caught_u
 }
 
 #[test]
-fn named_winners_overtake_the_reports_on_a_full_road() {
+fn named_winners_overtake_other_news_on_a_full_road() {
     let mut mesh = valley(CROWD, 1, LARGE).mesh;
     mesh.limit_rate(FAR, FIRST, 1_000);
     meet(&mut mesh, is_piece);
-    mesh.wait(15);
+    mesh.wait(30);
+    mesh.meddle(|from, _, message| match message {
+        Message::Winners(_) if from == FAR => {
+            vec![Light::Offer(vec![Item::Chain(BlockId::FIRST); 200]).into(), message]
+        }
+        _ if is_piece(&message) => Vec::new(),
+        _ => vec![message],
+    });
     let fixture = &mesh.town.fixture;
     let winner = BlockId { account: mesh.address(0), seq: 1_000_000, ..BlockId::FIRST };
     let batch = WinnerBatch::sign(&fixture.network, &fixture.ledger, (99, Hash::default()), vec![winner]);
