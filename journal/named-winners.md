@@ -63,5 +63,6 @@ On 8abe2738, 1,000 seeds pass. In them a full node went by a name without its ch
 
 In that scene's first version the old phone could show its rival to the ledger itself, and two of 15 seeds never settled after the ledger had restarted.
 We take it that the ledger had listed that phone as a gateway and was waiting for it, as it should. The phone now calls on the gateway.
+One of the scene's first 215 seeds fails, and is not traced. In 3000000090 the ledger flags the owner as in arrears, her repayment is anchored a second later, and the trace shows no later standing of hers.
 
 No test yet gives the audit a forged batch.

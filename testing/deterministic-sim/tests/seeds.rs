@@ -107,6 +107,12 @@ fn the_seed_that_once_showed_a_late_offer_keeps_the_promises() {
     replay(144115196495932563);
 }
 
+/// Her repayment of a loser is anchored a second after her flag, and the gateway is sent no later standing. Not traced.
+#[test]
+fn an_owner_who_repays_just_after_she_is_flagged_is_cleared() {
+    replay_open(3000000090, &["solvent owner: Some(Arrears)"]);
+}
+
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
