@@ -14,6 +14,14 @@ The options that lost were reasoned about, and not built. A tombstone has a MAC,
 
 **Found by reading, before any test.** Paying a replacement would have ended the report of its lost phone once that was erased, since a blank record has no ID number to match. And any two blank names counted as one name.
 
+**Found by an independent test.** All three came from treating an erasure as one sweep over the register's own tables.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A round's report called a paid row unpaid. | A row finds its payment by a hash of its reference, which the erasure had blanked. | The row keeps those hashes, masked with the agency's key. Matching by amount needs no table, but would give an unpaid row another file's payment. |
+| A later round stored the reference again. | Only the erasure removed references. | Recording a round removes them by the same code. A proposal's file had the same gap, so it is wiped when the proposal ends. |
+| A kiosk still recognised the ID number. | The tombstone replaced the record, and not the hash beside it. | It removes that too. |
+
 **What remains.** An old backup that is restored onto an empty folder has the details until a kiosk's list is read. If the household enrolled at the agency's own desk, no list has its tombstone, and it must be erased again.
 Details that a kiosk later records for an erased key are dropped, also if they are another household's.
 

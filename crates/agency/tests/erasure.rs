@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 
-use kestrel_agency::books::{Books, Call, Details, Error, FILE, KioskList, Member, Registration, Role, Status};
+use kestrel_agency::books::{
+    Books, Call, Details, Error, FILE, KioskList, Member, Registration, Role, RoundRow, Status,
+};
+use kestrel_agency::grants::{Grant, Kind, Name};
 use kestrel_lattice::Address;
 use kestrel_lattice::fixture::Fixture;
 
@@ -248,4 +251,66 @@ fn an_interrupted_wipe_is_finished_and_a_damaged_copy_is_named() {
     assert_eq!((progress.wiped, progress.damaged_copies), (true, vec![copy.to_owned()]));
     fs::remove_file(folder.join(copy)).unwrap();
     assert_eq!(traces(&offices), [""; 0]);
+}
+
+#[test]
+fn a_rounds_row_loses_its_reference_and_keeps_its_keys_whether_it_comes_before_the_erasure_or_after() {
+    let offices = enrolled();
+    let programme = Name::new(Kind::Programme, "Große Flut 1 11");
+    let grants = [(2, 1, "918273645"), (3, 1, "Zzyzx"), (4, 1, ""), (5, 100, "case 17")]
+        .map(|(line, to, text)| Grant::new(&programme, line, account(to), 50.try_into().unwrap(), text));
+    let record = |file: u8, fault: Option<&str>| {
+        let rows = grants.iter().map(|it| RoundRow {
+            line: it.line,
+            grant: Some((it.to, it.amount)),
+            reference: it.reference.clone(),
+            fault: fault.map(str::to_owned),
+        });
+        offices.books().record_round(&programme, ([file; 32], ""), rows.collect(), 9).unwrap();
+    };
+    record(1, None);
+    erase(&offices, 1).unwrap();
+    record(1, Some("excluded-household"));
+    record(2, None);
+    assert_eq!(traces(&offices), [""; 0]);
+    assert!(!has_bytes(&offices.town, &grants[0].keys.current.0));
+    let books = offices.books();
+    for id in [1, 2] {
+        let (round, rows) = books.round(id).unwrap();
+        let stored = books.grants_of_round(&round, &rows).unwrap();
+        assert!(stored.iter().map(|it| &it.keys).eq(grants.iter().map(|it| &it.keys)));
+        assert!(stored.iter().map(|it| &it.reference).eq(["", "", "", "case 17"]));
+    }
+    books.check().unwrap();
+}
+
+#[test]
+fn a_file_that_is_proposed_after_an_erasure_is_wiped_once_its_proposal_has_ended() {
+    for is_approved in [true, false] {
+        let offices = enrolled();
+        erase(&offices, 1).unwrap();
+        let [one, other] = ["A", "B"].map(|name| Member { name: name.into(), role: Role::Approver });
+        let (mut books, call) = (offices.books(), Call { method: "POST".into(), target: "/v1/grants".into() });
+        let id = books.propose(&one, &call, (LEAVER.repeat(500).as_bytes(), None), "", 60).unwrap();
+        if is_approved {
+            books.approve(&other, id, &call, None, 61).unwrap();
+            books.finish_job(id, &serde_json::json!({})).unwrap();
+        } else {
+            books.decline(&other, id, 61).unwrap();
+        }
+        books.wipe(offices.town.path()).unwrap();
+        assert_eq!(traces(&offices), [""; 0]);
+    }
+}
+
+#[test]
+fn a_kiosk_no_longer_knows_an_erased_id_number() {
+    let offices = enrolled();
+    erase(&offices, 1).unwrap();
+    tell_kiosk(&offices);
+    let twin = |number, details| {
+        let (network, kiosk) = (&offices.network, &offices.kiosk.key);
+        offices.desk().record_enrolment(network, kiosk, (account(number), 70), Some(household(details))).unwrap()
+    };
+    assert_eq!((twin(2, "Other|918273645||"), twin(3, "Other|100||")), (None, Some(account(100).to_string())));
 }

@@ -577,7 +577,7 @@ fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     let downgrade = "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; DROP TABLE jobs;
         DROP TABLE decided_kiosk_payments; DROP TABLE ended_reports; DROP TABLE list_cursors; DROP TABLE erasures;
         DROP TABLE erased_hashes; DROP TABLE erased_twins; DROP TABLE unerased_at_kiosks; DROP TABLE pending_wipes;
-        DROP TABLE unerased_copies; PRAGMA user_version = 9";
+        DROP TABLE unerased_copies; DROP TABLE erased_references; PRAGMA user_version = 9";
     rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
     Books::open(&folder.path().join(FILE)).unwrap()
 }

@@ -2,10 +2,6 @@
 
 UPDATE transfers SET name = '', bank = '' WHERE address IN (SELECT address FROM erasures) AND name != '';
 
--- An office may put anything in a row's reference. One of over 100 characters is the id of a send.
-UPDATE round_rows SET reference = ''
-WHERE reference != '' AND length(reference) <= 100 AND address IN (SELECT account FROM erasures);
-
 -- A file of grants may have columns of names. Once its job has ended, nothing reads it.
 UPDATE proposals SET body = x''
 WHERE state = 'approved' AND summary IS NULL AND id NOT IN (SELECT proposal FROM jobs WHERE state = 'running');

@@ -159,6 +159,7 @@ impl Books {
             }
         }
         self.find_erased_twins(&by_hash)?;
+        self.erase_references()?;
         Ok(self.db.execute_batch(include_str!("erase_traces.sql"))?)
     }
 

@@ -110,8 +110,11 @@ impl Books {
     pub fn finish_job(&self, id: u32, progress: &Value) -> Result<()> {
         let update =
             "UPDATE jobs SET state = 'done', mandate = NULL, outcome = ? WHERE proposal = ? AND state = 'running'";
-        self.db.execute(update, params![progress.to_string(), id])?;
-        Ok(())
+        let db = self.db.unchecked_transaction()?;
+        if db.execute(update, params![progress.to_string(), id])? > 0 {
+            self.discard_file_if_any_erased(id)?;
+        }
+        Ok(db.commit()?)
     }
 
     /// Records that a job's call was refused. Its proposal waits again.

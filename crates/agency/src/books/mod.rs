@@ -15,7 +15,7 @@
 //! | `lost_phones` | the phones that are reported lost, and not yet ordered closed |
 //! | `kiosks`, `account_names` | the kiosks' names, and whose any account is |
 //! | `uplink` | a kiosk's health and its list, as the agency fetches them |
-//! | `erasure`, `tombstones` | removing a household's details, here and at its kiosks |
+//! | `erasure`, `erased_references`, `tombstones` | removing a household's details, here and at its kiosks |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
 //! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
@@ -30,6 +30,7 @@ mod candidates;
 mod desk;
 mod details;
 mod earlier_merges;
+mod erased_references;
 mod erasure;
 mod files;
 mod grants_file;

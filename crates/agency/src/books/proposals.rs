@@ -135,10 +135,11 @@ impl Books {
 
     /// Ends a proposal without making its call.
     pub fn decline(&mut self, who: &Member, id: u32, time: u64) -> Result<()> {
-        let db = self.db.transaction()?;
+        let db = self.db.unchecked_transaction()?;
         let update = "UPDATE proposals SET state = 'declined', body = x'' WHERE id = ? AND state = 'waiting' RETURNING method, target";
         let call = db.query_row(update, [id], |row| Ok(Call { method: row.get(0)?, target: row.get(1)? }));
         log(&db, (who, time), "declined", &call.optional()?.ok_or(GONE)?, Some(id))?;
+        self.discard_file_if_any_erased(id)?;
         Ok(db.commit()?)
     }
 

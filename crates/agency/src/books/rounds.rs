@@ -123,7 +123,8 @@ impl Books {
         time: u64,
     ) -> Result<()> {
         rows.sort_unstable_by_key(|row| row.line);
-        let db = self.db.transaction()?;
+        let db = self.db.unchecked_transaction()?;
+        let erased = BTreeSet::from_iter(self.list("SELECT account FROM erasures", [], |row| row.get(0).map(Address))?);
         let cents = crate::sum(rows.iter().filter_map(|row| Some(row.grant?.1.cents()))).min(i64::MAX as u64);
         let round: u64 = db.query_row(
             "INSERT INTO rounds (series, programme, file_hash, time, confirmed, row_count, cents)
@@ -139,6 +140,12 @@ impl Books {
              WHERE fault IS NOT ?6 OR address IS NULL",
         )?;
         for RoundRow { line, grant, reference, fault } in rows {
+            let reference = match grant {
+                Some((to, _)) if erased.contains(&to) => {
+                    self.erase_reference((round, line), programme, &to, &reference)?
+                }
+                _ => &reference,
+            };
             let (address, cents) = grant.map(|(address, amount)| (address.0, amount.cents())).unzip();
             upsert.execute(params![round, line, address, cents, reference, fault])?;
         }

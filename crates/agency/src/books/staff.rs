@@ -84,7 +84,7 @@ impl Books {
 
     /// Makes all of these changes, or none. `is_first` says that nobody has approved them, which will do only while there is no staff.
     pub fn change_staff(&mut self, changes: &[StaffChange], is_first: bool) -> Result<()> {
-        let db = self.db.transaction()?;
+        let db = self.db.unchecked_transaction()?;
         if is_first && db.prepare("SELECT 1 FROM staff")?.exists([])? {
             return Err(Error::Refused("sign-in", "the agency has staff by now: sign in"));
         }
@@ -109,11 +109,11 @@ impl Books {
             return Err(Error::Refused("two-approvers", "there must always be two approvers"));
         }
         // Whoever may no longer prepare a call is no longer one of its two people.
-        db.execute(
-            "UPDATE proposals SET state = 'declined', body = x''
-             WHERE state = 'waiting' AND prepared_by IN (SELECT name FROM staff WHERE role IN ('removed', 'viewer'))",
-            [],
-        )?;
+        let decline = "UPDATE proposals SET state = 'declined', body = x''
+             WHERE state = 'waiting' AND prepared_by IN (SELECT name FROM staff WHERE role IN ('removed', 'viewer')) RETURNING id";
+        for proposal in self.list(decline, [], |row| row.get(0))? {
+            self.discard_file_if_any_erased(proposal)?;
+        }
         Ok(db.commit()?)
     }
 

@@ -130,7 +130,7 @@ impl Books {
         for Replacement { account, sealed_tombstone, .. } in &order {
             db.execute(
                 "INSERT INTO enrolments (address, time, sealed) VALUES (?1, ?2, ?3)
-                 ON CONFLICT DO UPDATE SET id = (SELECT max(id) + 1 FROM enrolments), sealed = ?3",
+                 ON CONFLICT DO UPDATE SET id = (SELECT max(id) + 1 FROM enrolments), identity_hash = NULL, sealed = ?3",
                 params![account.to_string(), time, sealed_tombstone],
             )?;
             db.execute("INSERT INTO pending_wipes VALUES (NULL)", [])?;
@@ -196,6 +196,16 @@ impl Books {
         if self.last_pending_wipe()?.is_some() {
             self.rewrite_file()?;
             self.db.execute("DELETE FROM pending_wipes", [])?;
+        }
+        Ok(())
+    }
+
+    /// Call it when a proposal has ended. A file of grants may name a household that was erased while it waited, or before.
+    pub(super) fn discard_file_if_any_erased(&self, proposal: u32) -> Result<()> {
+        let discard =
+            "UPDATE proposals SET body = x'' WHERE id = ? AND summary IS NULL AND EXISTS (SELECT 1 FROM erasures)";
+        if self.db.execute(discard, [proposal])? > 0 {
+            self.db.execute("INSERT INTO pending_wipes VALUES (NULL)", [])?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_agency::books::RoundSummary;
-use kestrel_agency::grants::{Grant, Kind, Name, Outcome};
+use kestrel_agency::grants::{Kind, Name, Outcome};
 use kestrel_agency::{PaidGrant, Statement, round_report};
 use kestrel_node::Stopped;
 use kestrel_node::api::Problem;
@@ -19,7 +19,7 @@ use utoipa::IntoParams;
 use super::days::{self, Day};
 use super::exports::{CSV, may_export, parts};
 use super::plan::Judge;
-use super::{Console, SLICE, aside};
+use super::{Console, SLICE};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -63,14 +63,12 @@ pub(super) async fn report(
     Path(id): Path<u32>,
 ) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
-    let (round, rows) = console.office.books(move |books, _| books.round(id)).await?;
-    let programme = Name::new(Kind::Programme, &round.programme);
-    let name = programme.clone();
-    let grants = aside(move || {
-        let grant = |line, (to, amount), reference: &String| Grant::new(&name, line, to, amount, reference);
-        (Vec::from_iter(rows.iter().filter_map(|row| Some(grant(row.line, row.grant?, &row.reference)))), rows)
+    let in_books = console.office.books(move |books, _| {
+        let (round, rows) = books.round(id)?;
+        Ok((books.grants_of_round(&round, &rows)?, round, rows))
     });
-    let (grants, rows) = grants.await?;
+    let (grants, round, rows) = in_books.await?;
+    let programme = Name::new(Kind::Programme, &round.programme);
     let mut judge = Judge::new(&console, programme, (&round.confirmed, false), grants).await?;
     let mut states = BTreeMap::new();
     while let Some(slice) = judge

@@ -16,6 +16,15 @@ CREATE INDEX copy_of_erased_hashes ON erased_hashes (erased);
 CREATE TABLE erased_twins (address TEXT NOT NULL, erased TEXT NOT NULL, PRIMARY KEY (address, erased)) STRICT, WITHOUT ROWID;
 CREATE INDEX copy_of_erased_twins ON erased_twins (erased);
 
+-- The idempotency keys of the rows in `round_rows` whose references are erased, 32 bytes each.
+CREATE TABLE erased_references (
+    round INTEGER NOT NULL,
+    line INTEGER NOT NULL,
+    masked_keys BLOB NOT NULL,
+    PRIMARY KEY (round, line)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX copy_of_erased_references ON erased_references (masked_keys);
+
 -- The kiosks whose last list still had an erased account's details.
 CREATE TABLE unerased_at_kiosks (kiosk TEXT NOT NULL, address TEXT NOT NULL, PRIMARY KEY (kiosk, address)) STRICT, WITHOUT ROWID;
 CREATE INDEX copy_of_unerased_at_kiosks ON unerased_at_kiosks (address);
