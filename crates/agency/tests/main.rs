@@ -12,4 +12,5 @@ mod offices;
 mod ranges;
 mod register;
 mod rounds;
+mod status_cache;
 mod uplink;

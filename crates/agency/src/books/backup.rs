@@ -107,6 +107,7 @@ impl Books {
             return Err(Error::Refused("empty-backup", "that backup is empty, and the books are not: choose another"));
         }
         let mut restored = Self::open(draft.path())?.with_key(agency);
+        restored.renew_register_version()?;
         restored.fail_restored_jobs(time)?;
         restored.keep_erasures_of(folder)?;
         drop(restored);

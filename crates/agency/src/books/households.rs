@@ -1,7 +1,6 @@
 //! Reading the agency's register of households and stalls.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use kestrel_lattice::Address;
 use rusqlite::params;
@@ -15,9 +14,6 @@ use super::{Books, Details, Error, Result, candidates, heirs, spelling};
 use crate::grants::Fault;
 
 const MOST_FOUND: usize = 50;
-
-/// It changes with every write: SQLite's counts for other connections, and for this one.
-pub(super) type DataVersion = (u64, u64);
 
 /// One account in the register.
 #[derive(Debug, Clone, Serialize, ToSchema)]
@@ -242,21 +238,6 @@ impl Books {
         Ok(held_back)
     }
 
-    /// They are derived again after any write.
-    pub(super) fn statuses(&self) -> Result<Arc<Statuses>> {
-        let _reading = if self.db.is_autocommit() { Some(self.one_moment()?) } else { None };
-        let by_others = self.db.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
-        let version = (by_others, self.db.total_changes());
-        if let Some((derived_at, statuses)) = &*self.statuses.borrow()
-            && *derived_at == version
-        {
-            return Ok(statuses.clone());
-        }
-        let statuses = Arc::new(Statuses::derive(&self.facts()?));
-        self.statuses.replace(Some((version, statuses.clone())));
-        Ok(statuses)
-    }
-
     /// By address. It leaves out those that are in order whatever the others are, and that no other is compared with.
     fn entries_to_judge(&self) -> Result<BTreeMap<String, Entry>> {
         let named = "SELECT address FROM decisions UNION ALL SELECT address FROM closings
@@ -276,6 +257,7 @@ impl Books {
         Ok(entries)
     }
 
+    /// Every table that it reads needs the triggers of `register_version`.
     pub(super) fn facts(&self) -> Result<Facts> {
         let entries = self.entries_to_judge()?;
         let closings = self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?;

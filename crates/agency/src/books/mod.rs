@@ -8,7 +8,7 @@
 //! | `spelling`, `likeness`, `candidates` | how two answers are compared |
 //! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
 //! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
-//! | `index`, `statuses` | what is derived from those: each account's details, and whether it is paid |
+//! | `index`, `statuses`, `status_cache` | what is derived from those: each account's details, and whether it is paid |
 //! | `heirs`, `earlier_merges` | whether a closed account and its heir are one household |
 //! | `second_households` | further households that have shown one key |
 //! | `households`, `grants_file` | reading and searching the register, and the file of grants that is made from it |
@@ -49,14 +49,14 @@ mod sealing;
 mod second_households;
 mod spelling;
 mod staff;
+mod status_cache;
 mod statuses;
 mod tombstones;
 mod uplink;
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -79,6 +79,7 @@ pub use self::records::Imported;
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
 pub use self::sealing::seal;
 pub use self::staff::{Member, Role, StaffChange, hash_password};
+pub use self::status_cache::StatusCache;
 pub use self::tombstones::{ErasureProgress, UnerasedAtKiosk};
 pub use self::uplink::{Cursor, KioskAnswer, KioskHealth, KioskQuery, Page};
 
@@ -102,6 +103,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/13-ended-reports.sql"),
     include_str!("schema/14-list-cursors.sql"),
     include_str!("schema/15-erasures.sql"),
+    include_str!("schema/16-register-version.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;
@@ -113,8 +115,9 @@ const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 /// One connection to the books. It is cheap to open, so each job has its own.
 pub struct Books {
     db: Connection,
-    /// The last that were derived, with the version of the data that they are for.
-    statuses: RefCell<Option<(households::DataVersion, Arc<statuses::Statuses>)>>,
+    /// A long reading sees an earlier moment than other connections do, so it keeps its own.
+    own_statuses: StatusCache,
+    shared_statuses: StatusCache,
     erasure_key: Option<erasure::ErasureKey>,
 }
 
@@ -199,12 +202,18 @@ impl Books {
         db.set_prepared_statement_cache_capacity(32);
         db.set_transaction_behavior(TransactionBehavior::Immediate);
         migrate(&mut db, MIGRATIONS)?;
-        Ok(Self { db, statuses: RefCell::default(), erasure_key: None })
+        Ok(Self {
+            db,
+            own_statuses: StatusCache::default(),
+            shared_statuses: StatusCache::default(),
+            erasure_key: None,
+        })
     }
 
     /// Reads every page, and fails with [`Error::Damaged`] if one is.
     pub fn check(&self) -> Result<()> {
         let _reading = self.one_moment()?;
+        self.forget_statuses();
         self.check_integrity("1")?;
         let mut new = Connection::open_in_memory()?;
         migrate(&mut new, MIGRATIONS)?;
@@ -226,6 +235,7 @@ impl Books {
     /// The same for the part that decides whom a round pays.
     pub fn check_register(&self) -> Result<()> {
         let _reading = self.one_moment()?;
+        self.forget_statuses();
         let said = ["records", "corrections", "decisions", "heirs", "ended_reports", "erased_hashes", "erased_twins"];
         for table in said.into_iter().chain(["second_households", "registrars", "households", "names"]) {
             self.check_integrity(table)?;

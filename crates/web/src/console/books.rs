@@ -11,7 +11,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures_util::{TryStreamExt, stream};
-use kestrel_agency::books::{self, Books, Error, Member};
+use kestrel_agency::books::{self, Books, Error, Member, StatusCache};
 use kestrel_lattice::Network;
 use kestrel_node::Options;
 use kestrel_node::api::Problem;
@@ -31,6 +31,7 @@ pub(super) struct Office {
     pub folder: PathBuf,
     /// Every job reads this, and a restore writes it.
     in_use: RwLock<()>,
+    statuses: StatusCache,
 }
 
 impl Office {
@@ -39,7 +40,7 @@ impl Office {
         let Options { network, identity, data, .. } = config.clone();
         // A draft that cannot be deleted only takes room.
         _ = books::remove_drafts(&data);
-        Arc::new(Self { network, identity, folder: data, in_use: RwLock::default() })
+        Arc::new(Self { network, identity, folder: data, in_use: RwLock::default(), statuses: StatusCache::default() })
     }
 
     /// Runs a job on a connection and a thread of its own.
@@ -53,7 +54,7 @@ impl Office {
 
     pub fn blocking_books<T>(&self, job: impl FnOnce(&mut Books) -> Result<T, Error>) -> Result<T, Error> {
         let _in_use = self.in_use.read().unwrap_or_else(PoisonError::into_inner);
-        job(&mut Books::open(&self.folder.join(books::FILE))?.with_key(&self.identity.key))
+        job(&mut Books::open(&self.folder.join(books::FILE))?.with_key(&self.identity.key).with_cache(&self.statuses))
     }
 
     /// It blocks, and creates no books.
