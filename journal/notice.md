@@ -19,4 +19,6 @@ only 59 to 77% of the time. A code with a notice is now in decimal digits, which
 **Bytes** (measured in virtual time, `an_uplink_carries_the_same_bytes…`). A notice with a short text costs an uplink under 250 bytes in all, and exactly the same with 1 phone and with 40 behind it.
 Each later link costs about 16 bytes each way (calculated). A network with no notice sends nothing.
 
+**Found by an independent test.** With staff, approving a notice that had waited took back a last day that another had set meanwhile. A proposal now keeps the serial number of the notice that it would replace, and is refused if that has changed.
+
 **What is left.** A stall that first hears of the end from its customer's phone may show an answer in the round trip before the notice arrives. Holding advice while a neighbour claims a later notice would let any liar stop a stall.

@@ -172,13 +172,14 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
         .number(id.into()))
 }
 
-/// The digest from a dry run of this call, if it has one and that succeeds.
+/// The digest from a dry run of this call, if it has one and that succeeds. For a notice, it is that of the present one.
 async fn digest_now(console: &Arc<Console>, uri: &Uri, body: &Bytes) -> Option<HeaderValue> {
     let console = State(console.clone());
     let dry_run = match uri.path() {
         "/v1/grants" => grants::check(console, Query::try_from_uri(uri).ok()?, body.clone()).await.into_response(),
         "/v1/compensation" => compensation::check(console, Json::from_bytes(body).ok()?).await.into_response(),
         "/v1/cash-outs" => cash_out::check(console, Json::from_bytes(body).ok()?).await.into_response(),
+        "/v1/notice" => return console.handle.with(|device| super::notice::digest(device)).await.ok()?.parse().ok(),
         _ => return None,
     };
     dry_run.headers().get(shown::HEADER).cloned()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
+use axum::http::HeaderMap;
 use jiff::tz::TimeZone;
 use kestrel_lattice::Amount;
 use kestrel_node::Device;
@@ -16,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::days::Day;
 use super::jobs::Job;
-use super::{Console, now, refuse};
+use super::{Console, now, refuse, shown};
 
 /// It replaces the whole of the last notice.
 #[derive(Deserialize, ToSchema)]
@@ -78,6 +79,7 @@ pub(super) async fn show(
 ))]
 pub(super) async fn sign(
     State(console): State<Arc<Console>>,
+    headers: HeaderMap,
     job: Job,
     Json(new): Json<NewNotice>,
 ) -> Result<Json<HeldNotice>, Problem> {
@@ -86,7 +88,8 @@ pub(super) async fn sign(
     let (serial, terms) = match job.mandate()? {
         Some(mandate) => mandate,
         None => {
-            let terms = new.terms(&console).await?;
+            let (terms, headers) = (new.terms(&console).await?, headers.clone());
+            console.handle.with(move |device| require_unchanged(device, &headers)).await??;
             let mandate = (console.handle.with(|device| device.next_notice_serial(now())).await??, terms);
             job.save_mandate(&console, &mandate).await?;
             mandate
@@ -96,9 +99,13 @@ pub(super) async fn sign(
     console.office.books(move |books, _| books.set_currency(&currency)).await?;
     let is_repeat = job.is_repeat();
     let signed = console.handle.with(move |device| {
-        // Another call may have taken that number meanwhile.
+        // Another call may have signed a notice meanwhile, and taken that number.
+        if !is_repeat {
+            require_unchanged(device, &headers)?;
+        }
         let serial = if is_repeat { serial } else { device.next_notice_serial(serial)? };
-        device.sign_notice(serial, terms, new.text.trim().to_owned()).map(|()| HeldNotice::of(device))
+        device.sign_notice(serial, terms, new.text.trim().to_owned())?;
+        Ok::<_, Problem>(HeldNotice::of(device))
     });
     Ok(Json(signed.await??))
 }
@@ -107,6 +114,17 @@ pub(super) async fn sign(
 pub(super) async fn check(console: &Console, body: &[u8]) -> Result<(), Problem> {
     let new: NewNotice = serde_json::from_slice(body).map_err(|error| refuse(error, "bad-json"))?;
     new.terms(console).await.map(drop)
+}
+
+/// Of the notice that a new one would replace. A proposal keeps it.
+pub(super) fn digest(device: &Device<Folder>) -> String {
+    shown::digest(device.notice().map(|notice| notice.serial()))
+}
+
+/// A notice replaces the whole of the last, so one that was prepared from an earlier one would undo what has changed since.
+fn require_unchanged(device: &Device<Folder>, headers: &HeaderMap) -> Result<(), Problem> {
+    let why = "another notice has been signed since this one was prepared: decline it, and prepare it again";
+    shown::check(headers, &digest(device)).map_err(|_| refuse(why, "notice-changed"))
 }
 
 impl HeldNotice {

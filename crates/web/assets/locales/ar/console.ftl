@@ -610,6 +610,7 @@ problem-other-currency = الدفاتر بعملة أخرى، ولا يُحوَ�
 problem-bad-notice-text = يجب أن تكون الرسالة نصًا عاديًا لا يزيد على { $number } حرف.
 problem-bad-time-zone = هذه ليست منطقة زمنية. اكتب مثلًا Asia/Dhaka.
 problem-bad-day = هذا ليس تاريخًا.
+problem-notice-changed = وُقّع إعلان آخر بعد إعداد هذا الإعلان. ارفضه ثم أعدّه من جديد.
 problem-day-is-over = مضى ذلك اليوم. للإنهاء فورًا اختر يوم أمس.
 problem-days-out-of-order = يجب ألا يتأخر آخر يوم للبيع عن آخر يوم للصرف.
 tab-boat = القارب

@@ -602,6 +602,7 @@ problem-other-currency = The books are in another currency, and nothing is conve
 problem-bad-notice-text = The message must be plain text of at most { $number } characters.
 problem-bad-time-zone = That is no time zone. Write one such as Asia/Dhaka.
 problem-bad-day = That is no day.
+problem-notice-changed = Another notice has been signed since this one was prepared. Decline it, and prepare it again.
 problem-day-is-over = That day is over. To end at once, give yesterday.
 problem-days-out-of-order = Selling must end no later than cashing out.
 tab-boat = Boat

@@ -602,6 +602,7 @@ problem-other-currency = Les registres sont dans une autre monnaie, et rien n’
 problem-bad-notice-text = Le message doit être un texte simple de { $number } caractères au plus.
 problem-bad-time-zone = Ce n’est pas un fuseau horaire. Écrivez par exemple Asia/Dhaka.
 problem-bad-day = Ce n’est pas une date.
+problem-notice-changed = Un autre avis a été signé depuis la préparation de celui-ci. Refusez-le, puis préparez-le de nouveau.
 problem-day-is-over = Ce jour est passé. Pour terminer tout de suite, indiquez hier.
 problem-days-out-of-order = La vente doit finir au plus tard le dernier jour pour encaisser.
 tab-boat = Bateau
