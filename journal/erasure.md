@@ -41,7 +41,7 @@ The calls of `bench/console.py`, in seconds. Each size is one run of a dev build
 
 The whole benchmark at 400,000 ran out of its 12 minutes while it filled the books. So that column is from the same folder, filled to the end, with only these calls, and with no round or restore before them.
 
-**The statuses are the cost.** Every call that reads the register derives them afresh, and a decision does so about seven times, three of them for [the reports of lost phones](lost-phones-on-the-chain.md).
+**The statuses are the cost.** Every call that read the register derived them afresh, and a decision did so about seven times, three of them for [the reports of lost phones](lost-phones-on-the-chain.md).
 The index had marked 113,000 of the first 347,000 invented records as possibly alike, and 4,800 of all are doubtful. Judging all the marked ones took about a minute for the Households page, and six further calls had not ended after five minutes.
 Now the marked records' keys are hashed first, and only those that are like another are judged. That alone gave the 4.7 s. The run at 1,000 is from before it.
-The cure is to keep the statuses between calls, and to judge again only the records that a change touches. It was not tried.
+The statuses are [now kept between calls](kept-statuses.md).
