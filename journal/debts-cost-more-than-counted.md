@@ -17,4 +17,11 @@ The test's processes shared one core with six busy loops, in a debug build:
 | Before | 14.7 and 10.8 s | 1.9 s |
 | After | 5.1 and 5.1 s | 1.4 and 1.7 s |
 
-`refetch_what_one_key_gives_a_gateway…` failed once, in a run whose disk took seconds for each sync. Its attacker has 50,000 waiting sends too, but asks nothing, so that failure was not reproduced or traced.
+## The ledger read every wait each second
+With that fix the test failed once more, at a load of 450 on 32 cores, beside `refetch_what_one_key_gives_a_gateway…`. That run was stopped before it printed their messages.
+A profile of the second showed the ledger's thread a fifth full, mostly reading the attacker's 50,000 waiting sends before each checkpoint. On a machine five times as slow, that alone fills it.
+
+The ledger now skips one such look for each 10,000 waits, and at most nine in a row. The skipped time still counts, and a pause still does not. Its thread is now 8% full in that test.
+
+That this caused those failures is an inference. On one core shared with fourteen busy loops, both tests passed with the change and without it.
+`jam_one_key_s_many_links…` failed in the same run, and was not traced. It passes in about 150 s on a calmer machine, as it did before.

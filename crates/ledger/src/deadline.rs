@@ -37,6 +37,10 @@ const SAVES_A_DEADLINE: u32 = 1000;
 const SAVE_WITHOUT_DEADLINE: Duration = Duration::from_secs(20 * 60);
 /// A look adds at most so many of the gaps between looks. In the rest of a longer time, the ledger did not run.
 const MOST_GAPS: u32 = 3;
+/// A look reads each wait, in about 4 µs. So for each of this many it skips a gap, or one key could slow every checkpoint,
+const WAITS_A_GAP: usize = 10_000;
+/// but no more than so many in a row. The start and the end of a wait can be that late.
+const MOST_SKIPPED: usize = 9;
 /// After a cheat's hour his sends are forced one a checkpoint, so that each is judged with all that the last has decided.
 /// After so many more intervals, all that are left are forced at once. One who is exposed late has as many from then.
 const INTERVALS_OF_GRACE: u32 = 10;
@@ -59,6 +63,8 @@ pub(crate) struct Deadline {
     cheat_limit: Duration,
     grace: Duration,
     looked_at: Option<Duration>,
+    /// How many looks in a row have been skipped, and the time that they would have added to each wait.
+    skipped: (usize, Duration),
     /// The blocks that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
     /// Those of their accounts that have a cheat's hour.
@@ -81,6 +87,7 @@ impl Deadline {
             cheat_limit: settings.cheat_deadline,
             grace: settings.interval * INTERVALS_OF_GRACE,
             looked_at: None,
+            skipped: (0, Duration::ZERO),
             waits: BTreeMap::new(),
             exposed: BTreeMap::new(),
             account_orders: BTreeMap::new(),
@@ -96,7 +103,7 @@ impl Deadline {
         self.postponed = sends.iter().map(|send| lattice.id(*send)).collect();
     }
 
-    /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`.
+    /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`, or less often if they are very many.
     ///
     /// The time since the last look is added to each wait only if `time_counts`.
     pub fn look<S: BlockStore>(
@@ -118,6 +125,12 @@ impl Deadline {
             _ => Duration::ZERO,
         };
         self.looked_at = Some(now);
+        let (skipped, earlier) = std::mem::take(&mut self.skipped);
+        let elapsed = earlier + elapsed;
+        if skipped < MOST_SKIPPED.min(self.waits.len() / WAITS_A_GAP) {
+            self.skipped = (skipped + 1, elapsed);
+            return;
+        }
         // A send that is not held keeps its note: the block log may have been lost, and gateways will bring it again.
         let is_settled = |at| lattice.status(at).is_final || lattice.is_anchored(at);
         let is_over = |note: &Note| match note {

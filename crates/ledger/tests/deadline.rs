@@ -75,6 +75,19 @@ fn a_pause_does_not_count() {
     assert!(case.is_forced_after(100, SECOND));
 }
 
+/// The ledger looks at so many only now and then.
+#[test]
+fn among_very_many_waits_time_counts_in_full_and_a_pause_does_not() {
+    let (mut case, fixture) = (Waiting::new(SHORT, true, |_| NoteChanges::new()), Economy::new(0).fixture);
+    let mut head = case.send;
+    for _ in 0..20_000 {
+        head = add(&mut case.process, &fixture, 1, head, send(fixture.address(2), 70));
+    }
+    assert!(!case.is_forced_after(10, DAY));
+    assert!(!case.is_forced_after(70, SECOND));
+    assert!(case.is_forced_after(10, SECOND));
+}
+
 #[test]
 fn time_with_a_full_disk_does_not_count() {
     let mut case = Waiting::new(SHORT, true, |_| NoteChanges::new());
