@@ -18,3 +18,22 @@ A leaf shows at least 32, in order of id, so the agency may have only eight prog
 
 **Traffic** (virtual time, `a_grant_that_waits_adds_no_traffic`). At first an idle wallet with a grant that was not due exchanged 82,590 bytes an hour with its kiosk, against 68,866 without one. It named the grant in every query, as it does each open payment.
 It no longer watches a final grant until it has claimed it, and the two now agree to within 5%. It wakes once a minute to look at its clock.
+
+A first version of the kiosk's list looked at only 64 of a wallet's final payments, so more rows than that for one address would still have hidden the rest. It now stops after 16 that have no date.
+
+## Measured
+The question for a second machine was whether any new call reads too much at 400,000 accounts. These are seconds, from one run of `pay_ahead` in `bench/console.py`: a dev build on 8 cores, with an empty register and one round ahead.
+A row that says "of three" has the worst of three calls.
+
+| Call | 1,000 accounts | 400,000 accounts |
+|---|---|---|
+| Signing a notice | 0.03 | 0.02 |
+| Reading it, of three | 0.004 | 0.006 |
+| A dry run with a due date | 0.07 | 9.0 |
+| Paying that round | 0.5 | 56 |
+| One account's grants that are not due, of three | 0.004 | 0.08 |
+| The donor's statement | 0.04 | 6.0 |
+| Closing balances | 0.02 | 1.8 |
+| A recall's check | 0.006 | 0.9 |
+
+The whole benchmark passed with a register of 1,000 households. Two runs with one of 400,000 were stopped while the register was still being filled, so the reports' times lack the reading of names.
