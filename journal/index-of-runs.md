@@ -47,3 +47,4 @@ What was measured or checked, on the commit that each entry names. [Performance]
 - [A reading of the tests that changed after 3daae852](review-of-changed-tests-16.md)
 - [Where a catchment's time goes](catchment-time.md)
 - [The promises with named winners, stamps and boats](promise-check-17.md)
+- [Trying to break refunds, erasure, the notice, paying ahead and roll-ups](breaking-refunds-erasure-and-notices.md)
