@@ -218,10 +218,10 @@ fn the_date_is_no_part_of_a_grants_name_and_a_grant_that_is_signed_again_keeps_i
 fn many_grants_that_are_not_due_hide_no_ordinary_one_and_each_falls_due_in_turn() {
     let mut mesh = programme("LAGll");
     mesh.cut_off(OWNER);
-    for round in 1..=24 {
+    for round in 1..=70 {
         grant(&mut mesh, round, Some(DUE + u32::from(round) * DAY));
     }
-    grant(&mut mesh, 25, None);
+    grant(&mut mesh, 71, None);
     mesh.wait(10);
     mesh.cut(LEDGER, KIOSK);
     mesh.wait(70);
