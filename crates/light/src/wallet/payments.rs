@@ -913,7 +913,8 @@ impl Payments {
         let excess = self.forgettable.len() - (most - most / 8);
         // The newest entry stays, since a restart numbers the next payment from it, and no number may be used twice.
         let mut oldest = Vec::from_iter(self.forgettable.range(..self.next_number - 1).copied());
-        oldest.sort_by_key(|number| self.by_number(*number).map(|(_, entry)| entry.claim.is_some()));
+        // A restore numbers the newest payments first, so only her claims say which are old.
+        oldest.sort_by_key(|number| self.by_number(*number).map(|(_, entry)| entry.claim.map(|claim| claim.seq)));
         oldest.truncate(excess);
         let own_root = held.leaves(&self.owner).next().map_or(0, |proof| proof.number);
         let mut forgotten = Vec::new();
