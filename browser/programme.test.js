@@ -102,7 +102,7 @@ describe("a programme", { concurrency: 3 }, () => {
     const report = String((await saved(desk, /^Report$/)).buffer);
     assert.match(report, /^\ufeffprogramme,line,.*\n#activity\+name,.*\nMay food,3,,Amal Haddad,Ndori,kes1\w+,50\.00,KES,collected,,20\S+Z,kes1[^,\s]+,\nMay food,4,,"HADDAD, Amal",,kes1\w+,60\.00,KES,not-paid,doubtful-household,,,\n$/);
     await desk.getByLabel("First day").fill("2020-01-01");
-    assert.match(String((await saved(desk, "Save the statement")).buffer), /\n#date,.*\n20\S+Z,May food,Amal Haddad,Ndori,4,kes1\w+,50\.00,KES,collected,kes1[^,\s]+,\n$/);
+    assert.match(String((await saved(desk, "Save the statement")).buffer), /\n#date,.*\n20\S+Z,May food,Amal Haddad,Ndori,4,kes1\w+,50\.00,KES,collected,kes1[^,\s]+,0\.00,\n$/);
     await desk.getByLabel("Last day").fill("2020-12-31");
     assert.match(String((await saved(desk, "Save the statement")).buffer), /\n#date,.*\n$/);
     await shots(desk, "console-reports");

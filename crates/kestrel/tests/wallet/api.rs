@@ -196,7 +196,7 @@ fn the_description_is_true() {
 fn examine_a_refund() -> Examiner {
     let mut town = Town::new();
     std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
-    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,50,1\n0,all,1,2,5,1\n");
+    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,50,1\n60,all,1,2,5,1\n");
     town.run("forge trace.csv net --keys 1,2 --certify 1,2 --settled-all");
     crate::rig::copy(&town.dir.path().join("net/all"), &town.dir.path().join("customer"));
     let stall = town.start("stall", "key = 'net/keys/2.key'\ndata = 'net/all'");
