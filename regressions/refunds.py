@@ -4,7 +4,9 @@
 import shutil
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -74,19 +76,16 @@ def repaid_refund_counts_in_the_customers_takings(binary: Path, trigger: bool) -
         return period["taken"] == 0, f"the customer, who has sold nothing, has taken {period['taken']}"
 
 
-@case
-def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A restored light wallet has more sales than its history holds. With the trigger a late one is dated 2020."""
-    rig.HOST, began = rig.own_host(), int(time.time()) - 20 * DAY
-    times = [began + 200 * number for number in range(7400)]
-    if trigger:
-        times[-5] = 1_600_000_000
+@contextmanager
+def restored_stall(binary: Path, times: list[int]) -> Iterator[tuple[rig.Node, rig.Node, str]]:
+    """A light wallet that has fetched its sales of a cent at these times, its gateway, and the wallet's address."""
+    rig.HOST = rig.own_host()
     rows = [f"1500000000,all,0,{account},{GRANT},1" for account in range(2, 23)]
     rows += [f"{at},all,{3 + number % 20},1,1,1" for number, at in enumerate(times)]
     with tempfile.TemporaryDirectory() as name, ExitStack() as cleanup:
         trace, forged = Path(name, "trace.csv"), Path(name, "forged")
         trace.write_text("\n".join(["time,side,payer,payee,amount,received", *rows, ""]))
-        rig.forge(binary, trace, forged, [1, 2], ["--settled-all"], [2])
+        addresses = rig.forge(binary, trace, forged, [1, 2], ["--settled-all"], [2])
         ledger = rig.Node(binary, forged, forged / "ledger", "ledger", "ledger")
         gateway, stall = rig.Node(binary, forged, forged / "all", 2), rig.Node(binary, forged, forged / "stall", 1)
         gateway.flags += ["--ledger", f"{rig.HOST}:{ledger.port}"]
@@ -96,8 +95,37 @@ def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: boo
             cleanup.callback(node.kill)
         need(lambda: (stall.status() or {}).get("may_sign"), "readiness", 300)
         need(lambda: not (stall.call("history") or {}).get("incomplete", True), "history", 300)
+        yield stall, gateway, addresses[1]
+
+
+@case
+def one_wrong_clock_hides_that_takings_are_incomplete(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A restored light wallet has more sales than its history holds. With the trigger a late one is dated 2020."""
+    began = int(time.time()) - 20 * DAY
+    times = [began + 200 * number for number in range(7400)]
+    if trigger:
+        times[-5] = 1_600_000_000
+    with restored_stall(binary, times) as (stall, _, _):
         takings = need(lambda: stall.call(takings_since(21)), "takings")
         taken, due = takings["periods"][0]["taken"], sum(at >= began for at in times)
+        return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
+
+
+@case
+def restored_history_forgets_its_latest_sales(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A light wallet is restored with a full history. With the trigger it then makes enough sales to forget some."""
+    began, more = int(time.time()) // 60 * 60 - 20 * DAY, 1100 if trigger else 10
+    times = [began + 200 * number for number in range(7400)]
+    with restored_stall(binary, times) as (stall, gateway, address):
+
+        def pay(number: int) -> None:
+            need(lambda: gateway.call("payments", {"to": address, "amount": 1}, f"sale{number}"), "payment")
+
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(pay, range(more)))
+        need(lambda: ((stall.call("wallet") or {}).get("money") or {}).get("final") == 7400 + more, "finality", 600)
+        takings = need(lambda: stall.call(f"takings?bounds={began + 10 * DAY},{began + 22 * DAY}"), "takings")
+        taken, due = takings["periods"][0]["taken"], sum(at >= began + 10 * DAY for at in times) + more
         return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
 
 
