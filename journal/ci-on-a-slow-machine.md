@@ -24,3 +24,8 @@ No test's limits, timing, workload or seed changed.
 ## Not done
 - Running the stages in turn would cost about ten minutes more (calculated).
 - A profile of the month's test is flat: offers take 38%, spread over ordering, proofs and maps. No small change would shorten it much.
+
+## A ledger that heard no notary
+One run of the browser test "a sale that was at Wait is not called unpaid (full, lost folder)" failed at a load of about 130. It pauses all four notaries for three seconds.
+Five seconds after they were resumed, the ledger logged that none answered, and it logged nothing more in the next minute.
+We paused and resumed the notaries 466 times, for 2 to 5.5 s each, and a payment was final within 4 s every time. The test itself passed 24 times, two at a time on one core. The cause is not known.
