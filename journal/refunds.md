@@ -34,7 +34,7 @@ Nothing is stored. A call scans the dates in memory, and reads only the payments
 A full node's first call after a start lists the whole history, which took 299 ms for 100,000. No other first call took over 15 ms.
 
 ## What independent tests found
-All five were wrong answers, and each has a case in `regressions/refunds.py`.
+All six were wrong answers, and each has a case in `regressions/refunds.py`.
 
 | Find | Cure | What remains |
 |---|---|---|
@@ -42,4 +42,5 @@ All five were wrong answers, and each has a case in `regressions/refunds.py`.
 | An old disk said "Hand it over" for a sale that had been refunded since. | Final sales wait while a block of hers is known to be missing. | With the guard lost too, it says so until a peer brings the refund. Waiting after every start would take back a final answer on every sound disk that has no peer. |
 | The repayment of a lost refund counted in the customer's takings. | A repayment is what its loser was. | It still counts if her wallet does not hold that loser. |
 | One wrong date made an overflowed history pass for complete. | Most of the 31 oldest incomes must be old enough. | |
+| A restored history forgot its newest sales first, and passed for complete. | It forgets in the order of the owner's claims, and not of its own numbering. | |
 | Sales after a flat battery were dated in 2000, and were in no day's takings. | A calendar that is a week behind the state root gives way to it. | A calendar that runs ahead looks like a long cut, and dates sales ahead. |

@@ -134,5 +134,22 @@ def mistyped_due_day_locks_a_round_away(binary: Path, trigger: bool) -> tuple[bo
         return seen == list(days.values()) and paid == (0 if trigger else 5000), f"{seen}, and {paid} cents are paid"
 
 
+@case
+def hundreds_of_rows_paid_ahead_hide_a_later_grant(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Her phone is off while a round pays her a cent ahead in each of 600 rows, or with no trigger 12.
+    May's round then pays her 50.00 in twenty rows."""
+    with Programme(binary) as office:
+        address, rows = register(office, "amina"), 600 if trigger else 12
+        file = "address,cents,reference\n" + "".join(f"{address},1,{row}\n" for row in range(rows))
+        need(lambda: office.grants(file, "June", "--pay", "--due-on", JUNE).returncode == 0, "round")
+        file = "address,cents,reference\n" + "".join(f"{address},250,{row}\n" for row in range(20))
+        need(lambda: office.grants(file, "May", "--pay").returncode == 0, "round")
+        need(lambda: office.get("agency", "status").get("provisional") == 0, "finality")
+        office.start("amina", "--light", near="kiosk")
+        need(lambda: money(office, "amina")[1], "grants")
+        balance, ahead = poll(lambda: money(office, "amina"), lambda it: it[0] == 5000, 90)
+        return balance == 5000, f"she has {balance} of 5000, and {len(ahead)} grants that are not due"
+
+
 if __name__ == "__main__":
     main()

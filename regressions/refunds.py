@@ -121,9 +121,16 @@ def restored_history_forgets_its_latest_sales(binary: Path, trigger: bool) -> tu
         def pay(number: int) -> None:
             need(lambda: gateway.call("payments", {"to": address, "amount": 1}, f"sale{number}"), "payment")
 
+        def has_finally(cents: int) -> bool:
+            return ((stall.call("wallet") or {}).get("money") or {}).get("final") == cents
+
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(pay, range(more)))
-        need(lambda: ((stall.call("wallet") or {}).get("money") or {}).get("final") == 7400 + more, "finality", 600)
+        need(partial(has_finally, 7400 + more), "finality", 600)
+        # It forgets only after it has closed those sales, which one more final sale shows.
+        pay(more)
+        more += 1
+        need(partial(has_finally, 7400 + more), "finality")
         takings = need(lambda: stall.call(f"takings?bounds={began + 10 * DAY},{began + 22 * DAY}"), "takings")
         taken, due = takings["periods"][0]["taken"], sum(at >= began + 10 * DAY for at in times) + more
         return taken == due or takings["incomplete"], f"{taken} of {due}, and incomplete is {takings['incomplete']}"
