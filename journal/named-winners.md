@@ -64,5 +64,10 @@ On 8abe2738, 1,000 seeds pass. In them a full node went by a name without its ch
 In that scene's first version the old phone could show its rival to the ledger itself, and two of 15 seeds never settled after the ledger had restarted.
 We take it that the ledger had listed that phone as a gateway and was waiting for it, as it should. The phone now calls on the gateway.
 One of the scene's first 215 seeds fails, and is not traced. In 3000000090 the ledger flags the owner as in arrears, her repayment is anchored a second later, and the trace shows no later standing of hers.
+The ledger loses power twice within a second of that flag, and later loses its disk.
+
+At edc7add8, seed 3000000004 failed with "has dropped its doubt with no new evidence". Later commits have dealt that seed afresh, and the cause remains. It seems to be in the check.
+A reconciliation had told a full node of a backlog, so its stand-in called a check `Delayed`. The peer's heads, 9 ms later, ended that backlog.
+`check/doubts.rs` takes heads as evidence against a lattice's dispute, but not against a stand-in's delay. The check is unchanged, since a change needs somebody else's review.
 
 No test yet gives the audit a forged batch.

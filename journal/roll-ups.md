@@ -31,7 +31,8 @@ We first emulated roll-ups by rounding the anchored side's times down to the min
 - **A new ledger key voids them all,** even those whose gaps are filled. A reader cannot see that a thief's roll-up spanned a forced send, since the send is then applied. Only the state root shows that.
 
 ## Measured
-`bench/merge_phones.py --phones 0` on `halves` at full size (trace seed 771204), with a live ledger and a development build, on a machine of 32 cores with a load of 50 to 80.
+`bench/merge_phones.py --phones 0` on `halves` at full size with a live ledger. The first three runs had a development build and trace seed 771204, on a machine of 32 cores with a load of 50 to 80.
+The question for a borrowed machine was how long the merge takes when nothing else wants the processors. That run had a release build of 5a034fe3, trace seed 640551 and 8 cores.
 The row without roll-ups is [the earlier run](merge-with-phones.md#with-named-winners-an-uploading-gateway-and-the-ration) of a release build on a quiet machine, with another trace. Nothing was run in turn with it.
 
 | Seconds from the bridge coming up | Bundle | Flips proved | Time to agree | All single checkpoints | Far node's heap |
@@ -40,14 +41,15 @@ The row without roll-ups is [the earlier run](merge-with-phones.md#with-named-wi
 | Seed 51877, sharing all cores | 7,308 KB | 28 | 503 | Not by 900: 48 of 63 gaps filled | 466 MB |
 | Seed 90412, on 12 cores ahead of the other work | 7,309 KB | 28 | **476** | Stopped at 580, with 22 filled | Not recorded |
 | Seed 33018, at a low priority beside all the tests | 7,308 KB | 28 | 552 | 900 | 468 MB |
+| Seed 27390, release build on a machine of its own | 7,315 KB | 27 | **473** | Not waited for | 462 MB |
 
 A gap's checkpoints take about 32 KB, so 2.0 MB follow where 1.66 MB were saved. They share the bridge with the finality of the returning valley, whose blocks the ledger is then anchoring.
 One gap took 2.8 s on a free link, and about 8 s beside that traffic. In the third run the valley was final after 765 s, as it was without roll-ups.
-The runs differ in the time after the last byte, which is all processor time.
+The far node's dump of that run, with 8,753,338 blocks, passed `bench/rule.py`. The runs seem to differ only in processor time, most of it after the last byte.
 
 ### The floor, and where the time goes
 The bundle needs 397 s at the 18.4 KB/s that the link leaves for pieces, and reconciliation 8 s. **So the floor is 405 s** (calculated), and the aim of 410 s is out of reach.
-The aim is then 1.1 times the floor, or 446 s. **476 s misses that:** it is 1.18 times.
+The aim is then 1.1 times the floor, or 446 s. **473 s misses that:** it is 1.17 times.
 
 | Phase of the run with seed 90412 | Limit | Measured | What the nodes do |
 |---|---|---|---|
@@ -59,9 +61,22 @@ The aim is then 1.1 times the floor, or 446 s. **476 s misses that:** it is 1.18
 
 There is one node at each end, so there is no tail. **What stands in the way is 46 s of one thread after the last byte, and 20 s of packing before the first.**
 A profile of the far node alone has 89% of its samples on the device's thread, and a quarter of all in reading the log's records out of order.
-Neither of these has been built or measured:
-- Count consecutive roll-ups as one. That visits 200,000 accounts once each, in the order of insertion, in place of about three million visits. It would need slices of its own, or the node would stall for seconds.
-- Let a valley in reach of the ledger date its sends by the day. A minute costs 9.4 bits, and the hour that a roll-up needs about 4, so that would save about 1.2 MB (calculated). It changes what a history shows.
+In the release run the far node computed for 15% of the time, sent for 75%, only received for 9% and waited on idle links for 1%. The link towards it was 89% full.
+
+### A second attempt: consecutive roll-ups counted as one
+Consecutive roll-ups are together a range in which order decides nothing. So a reader may anchor each account's last head of them all, which visits 200,000 accounts once in place of about three million times.
+We tried that on the far node alone, with the bundle already on its disk, in a release build on the borrowed machine.
+
+| From the start to the end of the merge | Seconds | Heap afterwards |
+|---|---|---|
+| One roll-up at a time, two runs | 42 and 47 | 231 MB |
+| All as one, one run, with the same digest | 26 | 262 MB |
+
+That would give about 455 s (calculated), which **still misses** 446. It was not kept: it anchors 3.8 million blocks in one piece of work, so the node answers nobody for seconds,
+and it gives every account the first gap's number as its last anchor, which is wrong once that gap is filled. It needs slices of its own.
+
+### Not tried
+A valley in reach of the ledger could date its sends by the day. A minute costs 9.4 bits, and the hour that a roll-up needs about 4, so that would save about 1.2 MB (calculated). It changes what a history shows.
 
 ## Tests
 - **Any order.** `lattice/tests/rule/roll_ups.rs` spreads a random fork graph over some hundreds of checkpoints, and shuffles blocks, single checkpoints, roll-ups and named winners, with restarts.
