@@ -62,9 +62,9 @@ The phones' tallies of one more run showed floods at a third of all bytes, and e
 So routed queries and circuits starved, and that silence started more floods. Backpressure never began, since it needs a crowd of 16 owners and the valley had 15.
 
 - **Lanes.** Under 5 KB/s, a head start lasts two seconds.
-  In simulated time a cell still waited 12 to 29 s behind urgent messages, inside QUIC, which sends what it holds by strict priority. With equal priorities on such a link it waits 4 s at the median. That came after the runs below.
+  In simulated time a cell still waited 12 to 29 s behind urgent messages, inside QUIC, which sends what it holds by strict priority. With equal priorities on such a link it waits 4 s at the median. Only the last row below has that.
 - **Handshakes.** Nine of 500 such links died if they were filled straight after their handshake. The listener's confirmation had been lost, so the dialler went on repeating its flight, and the pacer had no room for anything else.
-  The listener's first report now ends that too, and none of the 500 dies. At first the new test had been changed to take a median, which hid this, and a review objected.
+  The listener's first report now ends that too, and none of the 500 dies. No run below has that. At first the new test had been changed to take a median, which hid this, and a review objected.
 - **Queues.** A device is overloaded while its queries wait for such a link with two seconds of queue. An overloaded node gives its circuit two minutes more to open.
 
 Each row is one run on a very busy machine. Before, three of four runs had not settled after 300 s.
@@ -76,8 +76,10 @@ Each row is one run on a very busy machine. Before, three of four runs had not s
 | Queues alone | 199 s | 0 | 3 |
 | Both | 169 s | 1 | 0 |
 | Both | 121 s | 6 | 2 |
+| Both, and equal priorities: three runs side by side on two cores | 150, 160 and 142 s | 4, 5 and 12 | 0, 1 and 1 |
 
-With both, the busiest phone sent 17 KB of flooded queries in six minutes, against 92 KB with lanes alone. The last run also found two links later than the judge allows.
+With both, the busiest phone sent 17 KB of flooded queries in six minutes, against 92 KB with lanes alone. Three runs also found links later than the judge allows.
+The judge saw more slow checks with both than with either. An overloaded wallet puts off the flood that would end its check, so that may be a cost of the second change.
 
 **The judge still fails every run.** The busiest links carry about 1.3 KB/s of the 1.6 that they can, and most of that is now the payments' own watches and reports. So a check can wait over a minute.
 A stale last balance is right, but its last cents are not final yet. The judge looks 5 s after the ledger has gone quiet, and a report takes 10 to 20 s to cross this valley. The judge was left as it is.
