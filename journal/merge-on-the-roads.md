@@ -59,7 +59,7 @@ Seed 918273, one run of each on a virtual machine of 32 cores, with a developmen
 | An average wallet | 0.4 | not measured | 4.4 | | waits for the far node |
 
 The far node heard 18 KB/s of queries. The machine was 37% idle.
-**All 42,031 answers were right, and no stall accepted any of the cheats' 54 sales.** The far node's dump of the run with no phones, 8,752,897 blocks, passed `bench/rule.py`.
+**All 42,031 answers were right, and no stall accepted a cheat's sale that the far node knew to be spent.** The cheats ordered 54. The far node's dump of the run with no phones, 8,752,897 blocks, passed `bench/rule.py`.
 
 The [four wrong answers of an earlier run](merge-with-phones.md#before-any-change) were about honest accounts that had forked, after the script made late wallets pay. The script no longer does, and here 443 late wallets gave none.
 That supports the explanation. That run's output is gone, so it stays unproved.
@@ -84,7 +84,7 @@ One trunk of 1,000 wallets had the whole economy and the sales of all 3,000, so 
 
 No cheat's sale was first accepted. Three things in this run are not explained:
 - **After about 720 s sales stopped again.** 255 of the 457 that followed agreement had no answer by the end. We guess that the far node's backlog had ended, so that every wallet fetched leaves and asked about all its blocks at once.
-- Agreement came no sooner than without roll-ups. The three full nodes and the links shared one core, and computed for two fifths of the time each, which may be why. It may explain the healthy valley's sales too.
+- Agreement came no sooner than without roll-ups. The three full nodes and the links had only one core to themselves, and the nodes computed for two fifths of the time each, which may be why. It may explain the healthy valley's sales too.
 - The script saw the last fork in the far node's standings only after 687 s, though every flip had been proved at 27 s.
 
 ## Harder cases, with no phones
