@@ -20,6 +20,12 @@ So the brakes that existed now act behind a full road. Under overload also:
 We first gave the join 8 B/s for each wallet, where its leaves alone need 212 s. It took 242 s on one build and just over 300 s on another, with 10 floods. The test has 12 B/s.
 The narrower one is kept as an expected failure. There the reports of the first 90 s alone take 280 s of the road, and 96 of 100 wallets can sign after 300 s.
 
+## One late answer passed for a queue
+A link counted as a moving queue until it had been silent for its whole round trip, which had no bound. In seed 1000000015 of the simulation, two liars swallowed the queries of over 16 owners.
+An answer that came out after 100 s then made the rest a crowd for as long again. Overload kept those queries in place, so the next answer was later still, and it held back the floods that get round a liar.
+The notices went on until the run failed at 325 s. A link may now be silent for 22 s at most. With that the last notice came before 220 s, and the seed ends at 312 s, which leaves little to spare.
+A bound of 12 s ended it at 315 s. Bounding also how far answers may be out of order made it fail. No catchment of real processes has been run with the bound.
+
 ## Options
 | | |
 |---|---|

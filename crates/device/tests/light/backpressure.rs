@@ -147,6 +147,44 @@ fn a_crowd_in_the_dead_end_of_a_false_shortcut_is_no_overload() {
     mesh.within(30, |mesh| sends.iter().all(|(wallet, send)| mesh.is_final(*wallet, send)));
 }
 
+/// The road loses every query but one, which it keeps for five minutes.
+#[test]
+fn one_very_late_answer_does_not_make_a_queue_of_lost_queries_for_minutes() {
+    let ((mut mesh, devices), relay) = (crowd(21), FIRST);
+    let wallets = relay + 1..devices.end;
+    mesh.join(GATEWAY, relay);
+    wallets.clone().for_each(|wallet| mesh.join(relay, wallet));
+    mesh.wait(90);
+    let (last_watch, notices) = (Rc::new(RefCell::new(None)), Rc::new(Cell::new(0)));
+    let (kept, counter) = (last_watch.clone(), notices.clone());
+    mesh.meddle(move |from, to, message| {
+        let is_on_road = (from, to) == (relay, GATEWAY);
+        match &message {
+            Message::Light(Light::Query { query, .. }) if is_on_road && !query.question.is_check() => {
+                kept.replace(Some(message.clone()));
+            }
+            Message::Light(Light::Overloaded { .. }) => counter.set(counter.get() + 1),
+            _ => {}
+        }
+        if is_on_road { Vec::new() } else { vec![message] }
+    });
+    wallets.for_each(|wallet| _ = mesh.pay(wallet, relay, 5));
+    mesh.wait(1);
+    let late = last_watch.take().expect("the payers have asked");
+    // Under overload the queries keep their places.
+    for _ in 0..60 {
+        devices.clone().for_each(|device| mesh[device].note_overload());
+        mesh.wait(5);
+    }
+    mesh.say(relay, GATEWAY, late);
+    mesh.wait(10);
+    notices.set(0);
+    mesh.wait(20);
+    assert!(notices.take() > 0, "the answer is a sign of a queue at first");
+    mesh.wait(60);
+    assert_eq!(notices.get(), 0, "the relay still tells of an overload");
+}
+
 #[test]
 fn a_payer_behind_an_overloaded_relay_finds_her_payees_by_another_way() {
     let (mut mesh, relay, payer) = (Mesh::new("LGlllllll"), 2, 5);
