@@ -65,7 +65,7 @@ In the release run the far node computed for 15% of the time, sent for 75%, only
 
 ### A second attempt: consecutive roll-ups counted as one
 Consecutive roll-ups are together a range in which order decides nothing. So a reader may anchor each account's last head of them all, which visits 200,000 accounts once in place of about three million times.
-We tried that on the far node alone, with the bundle already on its disk, in a release build on the borrowed machine.
+We tried that (commit f354f820) on the far node alone, with the bundle already on its disk, in a release build on the borrowed machine.
 
 | From the start to the end of the merge | Seconds | Heap afterwards |
 |---|---|---|
