@@ -59,6 +59,7 @@ Four open seeds pass. None is known to be fixed.
 
 ## Offline trade
 `bench/travel.py` ran on a release build of 8cb6c1ae, on an overloaded machine. Seeds 930117, 930461 and 930829 accepted all 286 cut-off sales, and all 128 in town. Every balance was right afterwards.
+On a release build of f1b67246, seeds 971564, 1010007 and 1047388 accepted all 274 cut-off sales, and all 148 in town. The same binary, built from a clean checkout, passed `kestrel sim`.
 
 Seed 816411 refused [one sale](promise-check-16.md#offline-trade) again, and this time we looked. The traveller had been paid and had paid in town, and her leaf was from checkpoint 29. The village's kiosk was at checkpoint 3, and could not work out her balance (`lacks-blocks`).
 That is [B29](b29-cut-off-full-stall.md#what-remains): she is refused before she signs, and nothing is lost.
