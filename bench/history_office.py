@@ -51,8 +51,7 @@ class Trial:
     def repeat(self, step: Callable[[random.Random], None], mean_gap_s: float) -> None:
         rng = random.Random(f"{step.__name__} {self.seed}")
         while not self.is_over.wait(rng.expovariate(1 / mean_gap_s)):
-            with contextlib.suppress(FileNotFoundError):  # a node that is starting has no token
-                step(rng)
+            step(rng)
 
     def enrol(self, rng: random.Random) -> None:
         kiosk, name = rng.choice(KIOSKS), "".join(rng.choices("bcdfghjklmnpqrstvwxz", k=14))
@@ -66,7 +65,9 @@ class Trial:
                 self.enrolled[address] = Household(kiosk, name, self.record_of(kiosk, address))
 
     def record_of(self, kiosk: str, address: str) -> bytes:
-        with contextlib.closing(sqlite3.connect(self.office.dir / kiosk / "office.sqlite", timeout=60)) as books:
+        """Read only, or else closing would tidy up a killed kiosk's files."""
+        uri = f"file:{self.office.dir / kiosk}/office.sqlite?mode=ro"
+        with contextlib.closing(sqlite3.connect(uri, timeout=60, uri=True)) as books:
             [(record,)] = books.execute("SELECT sealed FROM enrolments WHERE address = ?", [address])
         return bytes(record)
 
