@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Refunds, takings and notices, under the load and the faults of history.py. It judges P180 to P187.
+"""Refunds, takings, notices and grants that are paid ahead, under the load and the faults of history.py.
 
     history_stalls.py run KESTREL DIR [--seed N] [--seconds S] [--mesh ...] [--faults ...]   record into DIR, and judge
     history_stalls.py judge DIR                                                              judge that record again
@@ -11,6 +11,7 @@ list of orders: the ledger, the dumps, forks and processes. Each command exits 1
 import argparse
 import asyncio
 import csv
+import datetime
 import itertools
 import json
 import random
@@ -30,6 +31,7 @@ Json = dict[str, Any]
 Finding = tuple[int, str, object]
 
 FIRST_LIMITS = 100_000  # above any limit that a client chooses
+ROUNDS, GRANTS = 6, 7_000  # a round's grants are of GRANTS plus its number
 DAY_S = 86_400
 TODAY = int(time.time()) // DAY_S * DAY_S
 TAKINGS = f"takings?bounds={TODAY - DAY_S},{TODAY + 2 * DAY_S}"
@@ -80,6 +82,17 @@ class Stalls(history.Load):
         terms = {"currency": "KES", "time_zone": "UTC", "first_limit": FIRST_LIMITS + number, "text": f"<b>{number}"}
         await self.mesh.call(agency, "notice", terms, method="PUT")
 
+    async def pay_ahead(self, agency: Any) -> None:
+        """Each round is run again and again, for other people too."""
+        number, file = self.rng.randrange(ROUNDS), self.mesh.folder / f"round-{next(self.keys)}.csv"
+        payees = self.rng.sample(self.mesh.honest, 3)
+        file.write_text("address,cents\n" + "".join(f"{node.address},{GRANTS + number}\n" for node in payees))
+        due = datetime.date.today() + datetime.timedelta(30 * (number + 1))
+        words = ["grants", file, "--programme", f"Round {number}", "--due-on", due, "--pay", "--data", agency.data]
+        done = await asyncio.to_thread(self.mesh.command, *words)
+        names = [node.name for node in payees]
+        self.mesh.note("round", cents=GRANTS + number, payees=names, error=done.returncode and done.stderr)
+
 
 async def harm_agency(faults: Any, agency: Any) -> None:
     """An old or empty disk takes the notice's copy with it."""
@@ -112,8 +125,10 @@ async def play(mesh: Any, agency: Any, args: argparse.Namespace) -> None:
     if await history.settle(mesh, load, "start", history.SETTLE_S):
         return
     await asyncio.gather(*(faults.freeze(node, 0, 0, copy_disk=True) for node in mesh.nodes))
+    mesh.command("mint", 10**7, "--name", "appeal", "--data", agency.data).check_returncode()
     clients = [(args.rate, load.shop), (args.rate * 4, load.browse), (args.rate / 2, load.refund_a_sale)]
     clients += [(args.rate, load.add_up), (0.1, load.set_limit), (0.3, lambda: load.announce(agency))]
+    clients += [(0.3, lambda: load.pay_ahead(agency))]
     running = [load.spawn(load.every(*client)) for client in clients]
     await asyncio.gather(faults.rage(args.faults, args.seconds, args.gap), harm_agency(faults, agency))
     for client in running:
@@ -141,7 +156,9 @@ class Judge:
         taps = [event for event in record.events if event.get("path", "").endswith("/refund")]
         record.events = [event for event in record.events if not event.get("path", "").endswith("/refund")]
         self.court: Any = history.Judge(record)
-        self.honest = {name: it["address"] for name, it in self.court.nodes.items() if it["address"] and not it["cheat"]}
+        self.honest = {
+            name: it["address"] for name, it in self.court.nodes.items() if it["address"] and not it["cheat"]
+        }
         self.calls = [call for call in self.court.calls if call["node"] in self.honest]
         last = next(dump for dump in self.court.events["dump"] if dump["last"] and dump["node"] == "ledger")
         with (folder / "dumps" / last["file"]).open() as file:
@@ -261,6 +278,23 @@ class Judge:
             if later["serial"] == earlier["serial"] or later["serial"] < earlier["serial"] - 1:
                 yield 186, "the agency's serial number did not rise", (earlier, later)
 
+    def check_grants(self) -> Iterator[Finding]:
+        sends = [it for it in self.court.end.values() if it.kind == "send" and it.account not in self.court.owner]
+        grants = {it.id: it for it in sends if GRANTS <= it.amount < GRANTS + ROUNDS and it.verdict == "applied"}
+        paid = Counter((self.court.owner[grant.to], grant.amount) for grant in grants.values())
+        rounds = [event for event in self.court.events["round"] if not event["error"]]
+        for due in {(payee, event["cents"]) for event in rounds for payee in event["payees"]} | paid.keys():
+            if paid[due] != 1:
+                yield 196, f"a round paid an account {paid[due]} times", due
+        for block in self.court.end.values():
+            if block.source in grants:
+                yield 197, "a grant was claimed before its day", block
+        for call in self.answers("wallet"):
+            listed = Counter((call["node"], grant["amount"]) for grant in call["answer"].get("paid_ahead", []))
+            theirs = Counter({due: times for due, times in paid.items() if due[0] == call["node"]})
+            if listed != theirs if call.get("last") else listed - theirs:
+                yield 197, "a wallet lists other grants than the ledger", (theirs, call)
+
     def findings(self) -> Iterator[Finding]:
         for name in ("ledger", "dumps", "forks", "processes"):
             yield from getattr(self.court, f"check_{name}")()
@@ -283,6 +317,7 @@ class Judge:
             "repeats_after_a_lost_disk": Counter(map(outcome, after_loss)),
             "takings": len(self.answers("takings")),
             "notices": Counter(outcome(call) for call in self.court.calls if call["path"] == "notice"),
+            "rounds": Counter("failed" if event["error"] else "paid" for event in self.court.events["round"]),
             "limits": Counter(call["answer"].get("limit_origin") for call in self.answers("wallet")),
             "faults": Counter(event["kind"] for event in self.court.events["fault"]),
         }
