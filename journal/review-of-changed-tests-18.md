@@ -6,6 +6,7 @@ It goes up to LASTCOMMIT, and the reader wrote none of these changes. They were 
 |---|---|---|
 | `urgent_messages_that_fill_a_slow_radio…`, in 1d8954ff | It asked that a message arrive within 15 s on one seed. It then asked only for a median of 21 seeds, so ten could never arrive, and a link did die. | Made in 5a034fe3, which mends that link. The test has its 15 s back, and every seed must deliver. |
 | `small_gains_in_a_long_route_are_announced_together`, in c68a7baf | The route may take 180 s where it had 60, and the bound of four announcements is gone. So nothing checks that gains are announced together, only that they come late. The test was new, and the commit does not mention the change. | Bound the announcements again. |
+| `a_stall_asks_again_if_the_gateway_could_not_yet_judge_its_sale`, in e7c8298f | It is another test. The heads are lost for good, and it asks for `Pending` after 3 s and a pass within 10 s. It had asked for `Delayed` after 7 s, and a pass once the heads came. The test was new, and the commit gives no reason. | Test a delayed check that the heads then end, if that can still happen. |
 | The four open seeds of a lying relay, in 229892ee | Each had to fail with its own message. Now any of four will do, and one of those is new: that a phone and the ledger hold different blocks. A lost block would read the same. | Check that the phone only lacks blocks. |
 | CI's folders are in memory | No test's limit changed, but CI no longer meets a slow sync or a real file system, unless a test simulates one. The tests on real processes also start when the machine has room, so they meet less load by chance. [Its entry](ci-on-a-slow-machine.md) says the first. | Run `./test` on a disk before a release. |
 
@@ -19,6 +20,9 @@ It goes up to LASTCOMMIT, and the reader wrote none of these changes. They were 
 | `…beside_a_stand_in_holds_is_neither_gone_nor_unknown` | It asks for 503 in place of 410, which follows a fix, and is as exact. It does not wait to see the payment listed. |
 | `a_leaf_keeps_a_due_date…` | A leaf now names a refund, and still no other purpose. |
 | The simulation's checks, for roll-ups | A roll-up skips the checks of a single checkpoint, and has its own against the oracle's anchors. No gap may remain in the end. The quicker database and the calmer plan apply only to the new seeds. One that a new key has voided is not compared. |
+| `tests/roll_ups.rs` | It checks the same 24 seeds, and further ones until each rare event has come. |
+| `named_winners_overtake_other_news…` | The road is now filled on purpose, with offers and not reports. The assertion is the same. |
+| Two more planted bugs | They follow moved code. |
 | `overload.py` | The cores are taken for five minutes, and not for one. |
 | `merge_phones.py` | Gaps are filled on wide links once the timing has ended. So its time to agree leaves out the single checkpoints. |
 | `catchment.py` | Its meters no longer hold up its clients. That lowers the measured waits, so compare builds only under one version of the script. |
