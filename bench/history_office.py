@@ -178,13 +178,15 @@ class Trial:
                 work.result()
         self.agree()
         self.search_disks("after the faults")
+        # Only a kiosk's list shows its old disk, and an agency that has just started fetches none for ten minutes.
+        done(self.office, "POST enrolments/fetch", {})
         for kiosk in KIOSKS:
             if (self.office.dir / f"old-{kiosk}").exists():
                 self.go_back(kiosk)
                 self.counts[f"old {kiosk}"] += 1
         self.check_health()
         self.start("ford")
-        time.sleep(15)  # for its first answer
+        time.sleep(15)  # for its next answer
         self.agree()
         self.search_disks("after the kiosks' old disks")
 
