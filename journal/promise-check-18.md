@@ -1,7 +1,7 @@
 # The promises after the split of the device, with refunds, notices and erasures
 
 An independent test recorded real processes under load and faults, on three release builds. It found no lost money, and nothing that it could trace to the split.
-It found one new wrong answer, about a refunded sale, and met known limits four times. The machine's load was 40 to 500, on 32 cores. No seed was run twice.
+It found one new wrong answer, about a refunded sale, and a late erasure. It met known limits four times. The machine's load was 40 to 500, on 32 cores. Only seed 818206 was run more than once.
 No run covers a commit after f1b67246.
 
 ## What was added
@@ -9,7 +9,7 @@ No run covers a commit after f1b67246.
 
 | Script | Does |
 |---|---|
-| `history_stalls.py` | Clients also refund sales, tap again after each start, read their takings, send notices and pay rounds ahead. The agency is killed, and gets old and empty disks. Its judge caught six planted lies, about P180, P181 and P183 to P187. |
+| `history_stalls.py` | Clients also refund sales, tap again after each start, read their takings, send notices and pay rounds ahead. The agency is killed, and gets old and empty disks. Its judge caught six planted lies, about P180, P181 and P183 to P187. None was planted for P196 or P197. |
 | `history_office.py` | Two kiosks enrol, and the agency erases. They and the ledger are killed and paused, and the books go back to old copies. Then it searches their folders. Its search must find the households that were not erased. |
 
 ## The runs
@@ -28,7 +28,8 @@ A lost disk is an old, empty or damaged one of a phone's. An old or empty disk t
 | | 818102 | A | 150 | The default | 535 | 8 | 27 s | Nothing |
 | | 818103 | `lGl,llllFlll,lllllFlll,lGl`, no cheats | 200 | `--gap 2.5`, old, empty, after-saved, power-cut | 920 | 21 | 37 s | Nothing |
 | f1b67246 | 818202 | B | 150 | `--gap 3`, old, empty, after-saved, kill, pause, merge | 663 | 6 | 28 s | Nothing |
-LASTROWS
+| | 818204 | A | 150 | The default | 891 | 6 | 22 s | Nothing |
+| | 818205 | `llGl,lllll,llFllll,llll,lflG` | 150 | `--gap 2.5 --keep-guard`, old, empty, kill, restart, flap, village, partition | 592 | 7 | 10 s | Nothing |
 
 A is `lllGll,llfll,llFll,llFlG`, and B is `llGl,llFll,llFll,lflG`. Not every fault that was allowed was drawn.
 
@@ -41,12 +42,15 @@ A is `lllGll,llfll,llFll,llFlG`, and B is `llGl,llFll,llFll,lflG`. Not every fau
 
 Only the last paid rounds ahead. The judge crashed on the first record, and judged it once that was mended.
 
-`history_office.py` found nothing on seeds 818004, 818011 and 818012 of 9e398c5f, with 1,068 enrolments and 135 erasures. LASTOFFICE
+`history_office.py` found nothing on seeds 818004, 818011 and 818012 of 9e398c5f, with 1,068 enrolments and 135 erasures. Seed 818206 of f1b67246 broke P189.
 Seed 818008 was stopped, since a kiosk that the script had killed was never started again. Its own reader had probably tidied up that kiosk's files during the kill, and it had swallowed the error. It now only reads, and swallows nothing.
 
 ## What broke
 - **P182, new.** A stall on a disk from before a refund offered that sale again, before any peer had answered. A short case then showed "Hand it over" for it, light or full, though her guard knew that the disk was old. A second refund was never signed.
   626666b8 [mends it](refunds.md#what-independent-tests-found) where the guard is kept, and the same case says "Wait" on f1b67246. With no guard it is now a listed limit, so `history_stalls.py` can still report it.
+- **P189, in 818206.** Both kiosks went back to old books just after the agency had restarted, and still had erased records when their folders were searched. A short case shows the cause, on 9e398c5f too.
+  The agency notices an old disk only by a kiosk's list, and fetches none for ten minutes after its start. Meanwhile it says that every kiosk has confirmed. Once it fetched, the record went within 20 s.
+  The script had asked for the lists only just before its search. It now asks before the old disks come, a change that nobody else has read. The same seed then failed again, for the kiosk that had been killed for half a minute and had been back for 15 s.
 - **P11, P22 and P38, in 818014.** A light wallet's disk was emptied seconds after she had signed a receive, while her roads flapped. She was told of that block, and no disk had it. So she waited for `own_blocks` until the run ended, six minutes after the last fault.
   That fits [a signed head with no chain](signed-heads.md#what-remains), which needs an overrule. We did not trace who told her. It took only one lost disk, and no lost witness, which is all that the limits name.
 - **P18, in 818014.** A gateway on an old disk with no guard told three other accounts' stale final balances, within a second of its start. A light neighbour had answered, and had handed back its owner's payments. The ledger was in reach, and had put it right a second later.
@@ -72,7 +76,7 @@ The judges found nothing else. Beyond the older promises:
 Clients gave up on a 503 for 64% of the orders in 818001, and 35% in 818102. In the first, the busiest payer restarted just as the uplinks failed, and met [the wait of two minutes](../docs/restarts.md#when-the-wallet-will-not-sign). The judge allows that.
 
 ## Not exercised
-- Roll-ups under load, with forks or with a new ledger key. No run that we searched showed a gap.
+- Roll-ups under load, with forks or with a new ledger key. The longest run, 818101, showed no gap.
 - A grant that falls due, and the last day for selling. No clock was moved.
 - Takings over several days or beyond a light wallet's history, and refunds beside a closing. [Other tests](refunds.md#what-independent-tests-found) found wrong answers there.
 - Rival refunds, an erased household that enrols again, and erasure beside rounds, backups or staff.
