@@ -51,6 +51,7 @@ Seed 818008 was stopped, since a kiosk that the script had killed was never star
 - **P189, in 818206.** Both kiosks went back to old books just after the agency had restarted, and still had erased records when their folders were searched. A short case shows the cause, on 9e398c5f too.
   The agency notices an old disk only by a kiosk's list, and fetches none for ten minutes after its start. Meanwhile it says that every kiosk has confirmed. Once it fetched, the record went within 20 s.
   The script had asked for the lists only just before its search. It now asks before the old disks come, a change that nobody else has read. The same seed then failed again, for the kiosk that had been killed for half a minute and had been back for 15 s.
+  A copy of the script that watched instead saw its records go 42 s after its start. So an erasure is late, and not lost. The script keeps its 15 s, and can fail there until it waits for that condition.
 - **P11, P22 and P38, in 818014.** A light wallet's disk was emptied seconds after she had signed a receive, while her roads flapped. She was told of that block, and no disk had it. So she waited for `own_blocks` until the run ended, six minutes after the last fault.
   That fits [a signed head with no chain](signed-heads.md#what-remains), which needs an overrule. We did not trace who told her. It took only one lost disk, and no lost witness, which is all that the limits name.
 - **P18, in 818014.** A gateway on an old disk with no guard told three other accounts' stale final balances, within a second of its start. A light neighbour had answered, and had handed back its owner's payments. The ledger was in reach, and had put it right a second later.

@@ -28,7 +28,7 @@ It goes up to 7033d255, and the reader wrote none of these changes. They were re
 | `catchment.py` | Its meters no longer hold up its clients. That lowers the measured waits, so compare builds only under one version of the script. |
 | The operator's guide's test | The guide now pays a grant ahead, and the test asks for the exact larger sum. |
 | The browser tests and `nearby.rs` | Steps moved into shared functions, or follow new buttons. No assertion went. |
-| The reports' browser test, and the API's test of a refund | The first asks for the new columns. The second dates its sale, since a payment at minute 0 is now taken for a forward. |
+| The reports' browser test, and the API's test of a refund | The first asks for the new columns. The second dates its sale, since a payment at minute 0 is now taken for an inheritance. |
 | The rest | They follow new signatures, fields or tables. |
 
 ## From before 22fac1b3
