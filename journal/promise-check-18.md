@@ -1,8 +1,8 @@
 # The promises after the split of the device, with refunds, notices and erasures
 
-An independent test recorded real processes under load and faults, on three release builds. It found no lost money, and nothing that it could trace to the split.
+An independent test recorded real processes under load and faults, on four release builds. It found no lost money, and nothing that it could trace to the split.
 It found one new wrong answer, about a refunded sale, and a late erasure. It met known limits four times. The machine's load was 40 to 500, on 32 cores. Only seed 818206 was run more than once.
-No run covers a commit after f1b67246.
+Only two short runs cover 0a66abbe, and none a later commit.
 
 ## What was added
 `bench/history.py` is unchanged. Two scripts check [the new promises](../docs/promise-list.md#checked-by-benchhistory_stallspy-and-history_officepy).
@@ -30,6 +30,7 @@ A lost disk is an old, empty or damaged one of a phone's. An old or empty disk t
 | f1b67246 | 818202 | B | 150 | `--gap 3`, old, empty, after-saved, kill, pause, merge | 663 | 6 | 28 s | Nothing |
 | | 818204 | A | 150 | The default | 891 | 6 | 22 s | Nothing |
 | | 818205 | `llGl,lllll,llFllll,llll,lflG` | 150 | `--gap 2.5 --keep-guard`, old, empty, kill, restart, flap, village, partition | 592 | 7 | 10 s | Nothing |
+| 0a66abbe | 818302 | `llGl,llFll,lflG` | 60 | old, empty, after-saved, kill, pause, cut, double-spend | 244 | 2 | 10 s | Nothing |
 
 A is `lllGll,llfll,llFll,llFlG`, and B is `llGl,llFll,llFll,lflG`. Not every fault that was allowed was drawn.
 
@@ -39,8 +40,9 @@ A is `lllGll,llfll,llFll,llFlG`, and B is `llGl,llFll,llFll,lflG`. Not every fau
 | | 818005 | `--seconds 200 --gap 1.5 --faults old,empty,old,empty,kill,village` | 243 | 20 | 670 | Nothing |
 | | 818006 | `--seconds 200 --gap 1 --cheats 0 --faults old,empty,after-saved` | 288 | 47 | 1,669 | P182 |
 | f1b67246 | 818201 | The same, with `--seconds 180` | 230 | 32 | 1,030 | Nothing |
+| 0a66abbe | 818301 | `--seconds 70 --gap 1 --faults old,empty,after-saved,kill` | 79 | 10 | 167 | Nothing |
 
-Only the last paid rounds ahead. The judge crashed on the first record, and judged it once that was mended.
+Only the last two paid rounds ahead. The judge crashed on the first record, and judged it once that was mended.
 
 `history_office.py` found nothing on seeds 818004, 818011 and 818012 of 9e398c5f, with 1,068 enrolments and 135 erasures. Seed 818206 of f1b67246 broke P189.
 Seed 818008 was stopped, since a kiosk that the script had killed was never started again. Its own reader had probably tidied up that kiosk's files during the kill, and it had swallowed the error. It now only reads, and swallows nothing.
@@ -68,10 +70,10 @@ The judges found nothing else. Beyond the older promises:
 
 | Promise | Reached |
 |---|---|
-| P180, P181 | 869 refunds were each paid once. No tap was taken after a refund had been called saved. |
-| P183, P184 | 8,801 readings of takings, with every last one equal to the ledger's |
-| P185 to P187 | 148 notices, from an agency that lost its disk 21 times |
-| P196, P197 | 60 runs of six rounds, with three lost disks at the agency. No grant was paid twice, or claimed early. |
+| P180, P181 | 948 refunds were each paid once. No tap was taken after a refund had been called saved. |
+| P183, P184 | 9,912 readings of takings, with every last one equal to the ledger's |
+| P185 to P187 | 164 notices, from an agency that lost its disk 26 times |
+| P196, P197 | 82 runs of six rounds, with eight lost disks at the agency. No grant was paid twice, or claimed early. |
 | P200, P201 | In a separate trial on f1b67246 (seed 818203), a node was cut off with a gap of 8,192 checkpoints, and killed three times. It passed the roll-ups on, and both nodes had the gateway's 296 balances. After more kills and an old disk, both had the ledger's dump. A smaller trial on 5a034fe3 reached no gap. |
 
 Clients gave up on a 503 for 64% of the orders in 818001, and 35% in 818102. In the first, the busiest payer restarted just as the uplinks failed, and met [the wait of two minutes](../docs/restarts.md#when-the-wallet-will-not-sign). The judge allows that.
