@@ -57,3 +57,8 @@ and about a quarter of the messages were notices, many of which go to neighbours
 ## Cost
 The notice is not signed. A lying next hop can send it for ever, which delays its victim's floods by two to four minutes, and her hedge by 30 s. A hedge that outruns it still demotes it.
 A route to the ledger that no heartbeat bears out is not believed to be overloaded, so a cut-off village still gives up a false one.
+
+## Seed 973 at edc7add8
+It failed with "light4 has balances (26, 27), and the ledger says (26, 26)", and later commits have dealt it afresh. We read only the end of its trace.
+That wallet's neighbour was a lying relay, which was still claiming false routes and replaying blocks, and the link between them had a queue of 6 s. Its balance was right, and its final balance was a cent too high.
+We infer that it had yet to hear that a send of one cent was final, which is the open bug of lying relays (B26).
