@@ -52,6 +52,9 @@ impl<D: Disk> Device<D> {
             tracing::info!("this device is short of processor time, so it waits longer for answers");
         }
         self.cx.clock.note_overload();
+        if let Some(transport) = &mut self.cx.transport {
+            transport.mesh.note_overload(transport.now(&self.cx.clock));
+        }
     }
 
     /// A resting peer may link up again as late as this, and be the only one with the owner's last block. She signs nothing sooner.

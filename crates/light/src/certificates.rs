@@ -8,11 +8,11 @@ const MOST: usize = 8;
 
 /// Each was signed by the agency for that node. The agency's key never changes.
 #[derive(Default)]
-pub(crate) struct CheckedCertificates(VecDeque<(Address, NodeCertificate)>);
+pub struct CheckedCertificates(VecDeque<(Address, NodeCertificate)>);
 
 impl CheckedCertificates {
     /// See [`crate::query::is_trusted`].
-    pub fn trusts(
+    pub(crate) fn trusts(
         &mut self,
         network: &Network,
         key: &PublicKey,

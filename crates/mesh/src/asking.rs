@@ -326,8 +326,11 @@ impl Open {
 
     fn next_round(&self, around: &Surroundings) -> Option<(u8, Duration)> {
         let signed = self.signed.as_ref().filter(|signed| !signed.is_settled && signed.round < LAST_ROUND)?;
-        let after_crowd =
-            |due_at| around.crowd.pause_until(signed.jitter).clamp(due_at, due_at + Timer::CrowdLimit.period());
+        let mut pause_until = around.crowd.pause_until(signed.jitter);
+        if self.question.kind.stream() == Stream::Routine {
+            pause_until = pause_until.max(around.crowd.calm_at());
+        }
+        let after_crowd = |due_at| pause_until.clamp(due_at, due_at + Timer::CrowdLimit.period());
         if signed.is_held && signed.round < INSISTING_ROUND {
             return Some((INSISTING_ROUND, after_crowd(self.held_until(around.ledger_heard_since)?)));
         }

@@ -307,6 +307,11 @@ impl Mesh {
         self.asking.hurry(now.uptime, kind);
     }
 
+    /// This device is short of processor time, so its neighbours may be too.
+    pub fn note_overload(&mut self, now: Now) {
+        self.table.crowd.note_load(now.uptime);
+    }
+
     /// Closes a question with none to follow, as a head is closed once the owner has signed.
     pub fn withdraw(&mut self, now: Now, kind: Kind) {
         self.asking.withdraw(now.uptime, &mut self.table, kind);

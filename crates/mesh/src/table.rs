@@ -341,6 +341,9 @@ impl Table {
         } else if entry.search.round > before.round {
             entry.renewed_at = now;
         }
+        if slot.age == Age::Fresh && slot.kind.stream() == Stream::Routine && entry.is_searching() {
+            self.crowd.note_ask(now, slot.asker);
+        }
         // A renewal says nothing of a crowd.
         if entry.search.round > before.round && before.round < WIDEST_ROUND && slot.age == Age::Fresh {
             self.crowd.note(now, slot.asker);
@@ -708,6 +711,7 @@ impl Table {
         }
         if (open_label.is_none() && !lane.has_room(slot.age, bytes, !is_copy))
             || (is_copy && !lane.may_copy(clock, slot.age))
+            || (is_copy && slot.kind.stream() == Stream::Routine && !clock.reached(self.crowd.calm_at()))
         {
             return None;
         }

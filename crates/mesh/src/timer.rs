@@ -24,6 +24,8 @@ pub enum Timer {
     CrowdTurn,
     /// How long one of those askers counts.
     CrowdMemory,
+    /// How long after the last sign of load a device widens and copies no routine ask.
+    Calm,
     /// The most that a crowd puts off a widening.
     CrowdLimit,
     /// How long a node may hold an ask while heartbeats come, before the asker looks beyond it.
@@ -77,7 +79,7 @@ impl Timer {
             Self::LinkRoundTrip => 150,
             Self::ColdStart => 20_000,
             Self::CrowdTurn | Self::Repair => 2_000,
-            Self::CrowdMemory => 120_000,
+            Self::CrowdMemory | Self::Calm => 120_000,
             Self::Held => 45_000,
             Self::Renew => 100_000,
             Self::CrowdLimit | Self::Detour => 300_000,

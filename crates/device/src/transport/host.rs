@@ -19,6 +19,7 @@ const MOST_ENROLLED: usize = 1 << 13;
 pub(super) struct Host<'a, D: Disk> {
     pub device: &'a mut Device<D>,
     pub enrolled: &'a mut BTreeSet<Address>,
+    pub certificates: &'a mut kestrel_light::CheckedCertificates,
 }
 
 impl<D: Disk> Host<'_, D> {
@@ -47,7 +48,7 @@ impl<D: Disk> Host<'_, D> {
         }
         let mut report = wire::report_of(device.role.network(), answer)?;
         device.check_handover(&mut report);
-        report.verify(device.role.network(), &digest, device.ledger_minute())
+        report.verify_with(device.role.network(), &digest, device.ledger_minute(), self.certificates)
     }
 }
 

@@ -48,6 +48,7 @@ pub(crate) struct Transport {
     calendar: (Duration, Duration),
     /// The askers whose vouchers have been checked.
     enrolled: BTreeSet<Address>,
+    certificates: kestrel_light::CheckedCertificates,
     tickets: Tickets,
     /// The mesh's revision when the neighbours' claims were last noted.
     revision: u64,
@@ -171,7 +172,14 @@ impl<D: Disk> Device<D> {
         self.challenges.fill(&mut seed);
         let calendar = (Duration::from_mins(self.calendar.minute.unwrap_or(0).into()), self.cx.clock.now());
         let (mesh, enrolled, tickets) = (Mesh::new(Asker(me.0), &seed), BTreeSet::new(), Tickets::default());
-        self.cx.transport = Some(Box::new(Transport { mesh, calendar, enrolled, tickets, revision: 0 }));
+        self.cx.transport = Some(Box::new(Transport {
+            mesh,
+            calendar,
+            enrolled,
+            certificates: Default::default(),
+            tickets,
+            revision: 0,
+        }));
         self.cx.router.nearest = Some(Box::new(Nearest::new(&me)));
     }
 
@@ -203,7 +211,11 @@ impl<D: Disk> Device<D> {
     fn with_mesh<T>(&mut self, call: impl FnOnce(&mut Mesh, Now, &mut Host<D>) -> T) -> Option<T> {
         let mut transport = self.cx.transport.take()?;
         let now = transport.now(&self.cx.clock);
-        let result = call(&mut transport.mesh, now, &mut Host { device: self, enrolled: &mut transport.enrolled });
+        let result = call(
+            &mut transport.mesh,
+            now,
+            &mut Host { device: self, enrolled: &mut transport.enrolled, certificates: &mut transport.certificates },
+        );
         self.cx.transport = Some(transport);
         Some(result)
     }
