@@ -83,3 +83,6 @@ One run could change that: a power cut at 400 phones a core, where the old trans
   Only then port the attackers, without which no test shows that it resists them.
 
 Frames and items have golden tests. A fuzz target for frames was written and never run, so it is only in the history, as `fuzz_targets/mesh.rs`.
+
+## At 417 phones a core
+The question for separate machines: does either transport recover from a power cut when the processors run out? The shared machine is too busy to say.

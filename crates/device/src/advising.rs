@@ -33,7 +33,7 @@ impl<D: Disk> Device<D> {
             Some(Destination::Certified) => Nearby::Kiosk,
             _ => Nearby::Nobody,
         };
-        let reach = Reach { claimed, hears_ledger: self.cx.hears_ledger() };
+        let reach = Reach { claimed, hears_ledger: self.cx.floor.hears_ledger() };
         for send in account.owner.follow_reach(&self.cx.clock, reach) {
             if let Some(wallet) = self.role.wallet_mut() {
                 wallet.check_again(&self.cx.clock, send);

@@ -16,7 +16,7 @@ impl<D: Disk> Device<D> {
     /// Whether the ledger is known to have got further, and the device has long been unable to hear how.
     pub fn is_balance_stale(&self) -> bool {
         match self.role.wallet() {
-            Some(wallet) => wallet.is_balance_stale(self.cx.clock.now(), self.cx.ledger_checkpoint()),
+            Some(wallet) => wallet.is_balance_stale(self.cx.clock.now(), &self.cx.floor),
             None => self.is_behind(),
         }
     }

@@ -49,7 +49,8 @@ impl<D: Disk> Device<D> {
         // Even a full node is only a relay now, so the full nodes behind it need circuits.
         self.cx.closed_links.insert(peer, Neighbour { is_light: true, ..Neighbour::new(key, self.cx.clock.now()) });
         self.standings.link_up(peer, address, self.cx.identity.address());
-        self.cx.transport_link_up(peer, address, kestrel_mesh::Neighbour::Closed);
+        self.cx.router.link_up(peer, address);
+        self.cx.relay.link_up(peer, address);
         self.circuits.switch.link_up(peer, address);
     }
 
@@ -62,7 +63,6 @@ impl<D: Disk> Device<D> {
             Message::Light(light) if is_relayed(&light) && !signer_of(&light).is_some_and(|it| self.is_closed(&it)) => {
                 return self.receive_for_light_wallets(peer, light, bytes);
             }
-            Message::Mesh(frame) => return self.hear_frame(peer, frame),
             Message::Standings(message) => return self.standings.hear(&mut self.role, peer, message),
             Message::Winners(message) => return self.standings.hear_winners(&self.role, peer, message),
             Message::Gateway(recorded @ GatewayMessage::Recorded(_)) => self.hear_gateway_message(peer, recorded),
@@ -78,9 +78,6 @@ impl<D: Disk> Device<D> {
             let known = self.closed_relays.keys.entry(address).or_default();
             if !known.is_told {
                 known.is_told = tell_standing(&self.role, &mut self.cx, peer, &address);
-            }
-            if self.uses_mesh() {
-                continue;
             }
             let route = self.review_closed_route(peer, address);
             if self.cx.router.heard(peer) != route.as_ref() {

@@ -11,9 +11,6 @@ use crate::{Action, Device};
 impl<D: Disk> Device<D> {
     /// Gives the floor this node's own answers, which are durable by now, and sends what is due.
     pub(crate) fn poll_floor(&mut self) {
-        if self.uses_mesh() {
-            return self.poll_mesh();
-        }
         let own = Vec::from_iter(self.cx.actions.extract_if(.., |action| matches!(action, Action::Send(FLOOR, _))));
         for action in own {
             if let Action::Send(_, crate::Message::Light(Message::FloodedReport(key, report))) = action {

@@ -15,9 +15,6 @@ use crate::{Context, Message, Offence};
 /// Stands for the link on which a flooded query has come, since it comes on many. No real link has this number.
 pub(crate) const FLOOR: Peer = Peer(Peer::FIRST_CIRCUIT.0 - 1);
 
-/// The same for an ask that has come by `mesh`.
-pub(crate) const MESH: Peer = Peer(FLOOR.0 - 1);
-
 /// The payments that the owner's history has not been told of.
 pub(crate) struct NewPayments {
     pub listing: Listing,

@@ -17,6 +17,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore, Chain, Checkpoint, Hash, Lattice, PublicKey};
+use kestrel_light::Distances;
 use kestrel_store::{Disk, RecordLog};
 use kestrel_sync::{Peer, Timer, gossip};
 
@@ -103,7 +104,7 @@ impl<D: Disk> Device<D> {
             UncheckedLink { key, answer: Answer::Silent, has_had_unanchored: false, kept: Vec::new(), kept_bytes: 0 };
         self.tip_check.links.insert(peer, link);
         if !peer.is_circuit() {
-            self.cx.announce_ledger(peer);
+            self.cx.send(peer, kestrel_light::Message::Distances(Distances::AT_LEDGER));
         }
         true
     }
@@ -184,7 +185,7 @@ impl<D: Disk> Device<D> {
         };
         for (peer, unchecked) in passed {
             self.add_neighbour(peer, unchecked.key);
-            self.cx.note_ledger_announced(peer);
+            self.cx.floor.note_announced(peer, Distances::AT_LEDGER);
             for (link, bytes) in unchecked.kept {
                 self.receive(link, &bytes, self.cx.clock.now());
             }

@@ -15,8 +15,6 @@ impl<D: Disk> Device<D> {
     pub(crate) fn is_in_transit(&self, message: &Message) -> bool {
         match message {
             _ if self.role.light().is_none() => false,
-            // It is news after all if it changes the owner's own questions, which `hear_frame` finds out.
-            Message::Mesh(frame) => frame.distances.is_none() && frame.heartbeat.is_none(),
             Message::Light(message) => self.is_relayed(message),
             Message::Note(NoteMessage::Relayed(tag, step)) => self.notes.is_relayed(*tag, step),
             _ => false,
@@ -43,9 +41,6 @@ impl<D: Disk> Device<D> {
         let before = self.relay_state();
         self.poll_routes();
         self.poll_relay();
-        if self.uses_mesh() {
-            self.poll_mesh();
-        }
         self.send_on_circuits();
         self.sleep.has_transit = false;
         self.sleep.has_news |= self.relay_state() != before;

@@ -20,7 +20,6 @@ mod sales;
 mod serving;
 mod state_roots;
 mod stolen_ledger_key;
-mod transport;
 mod wallet_log;
 mod weeks;
 mod witness;

@@ -97,7 +97,8 @@ impl<D: Disk> Device<D> {
         let newest_root = self.role.newest_root().map_or(0, |root| root.number);
         let has_evidence = opener.progress.observe(clock, &full.lattice, newest_root);
         // A ledger that has nothing to sign shows that in its heartbeats.
-        let is_level = self.cx.ledger_checkpoint().is_some_and(|number| number <= full.lattice.last_checkpoint().0);
+        let is_level =
+            self.cx.floor.ledger_checkpoint().is_some_and(|number| number <= full.lattice.last_checkpoint().0);
         let lacks_nothing = is_level && full.lattice.provisional() == 0 && self.role.is_caught_up();
         let was_alone = opener.alone_since.is_some_and(|since| clock.now() >= since + Timer::RouteEcho.period());
         if has_evidence || lacks_nothing || was_alone {

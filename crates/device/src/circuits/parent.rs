@@ -102,13 +102,8 @@ impl<D: Disk> Device<D> {
             return true;
         }
         let is_to_parent = [self.circuits.parent.current, self.circuits.parent.attempts.last].contains(&Some(leg));
-        if !is_to_parent {
+        if route.destination != Destination::Ledger || !is_to_parent {
             return false;
-        }
-        if route.destination != Destination::Ledger {
-            // A distance names only the end, so it cannot show that this node lies on the way there.
-            let has_same_end = |tried: &Route| (tried.destination, tried.path[0]) == (route.destination, route.path[0]);
-            return self.uses_mesh() && self.circuits.parent.tried.as_ref().is_some_and(has_same_end);
         }
         let own = (route.links(), self.cx.identity.address());
         let is_nearer = end.far_depth.is_some_and(|depth| (usize::from(depth), far) < own);

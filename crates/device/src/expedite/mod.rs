@@ -96,8 +96,7 @@ impl<D: Disk> Device<D> {
             self.expediter.late.lose_route();
         }
         // The nearest neighbour keeps changing then, and all would be sent again to each.
-        let is_losing = self.cx.router.nearest.as_ref().is_some_and(|nearest| nearest.is_losing_ledger());
-        if is_losing || gateway.is_none() && self.cx.floor.is_losing_ledger(&self.cx.clock) {
+        if gateway.is_none() && self.cx.floor.is_losing_ledger(&self.cx.clock) {
             return;
         }
         for queue in [&mut self.expediter.heads, &mut self.expediter.chains] {

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, Hash};
 use kestrel_light::{Destination, Purpose, Query, Question, Report};
-use kestrel_mesh::{Kind, Tier};
 use kestrel_proof::{Builder, Evidence};
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
@@ -57,7 +56,6 @@ impl<D: Disk> Full<D> {
         if has_progress || !self.awaits_ledger(cx, newest_root) {
             (self.starvation.since, self.starvation.flooded) = (None, None);
             self.starvation.answerers.clear();
-            cx.withdraw(Kind::Starved);
         }
         // A liar who drips checkpoints must not be able to cancel a bundle that is arriving.
         if self.starvation.since.is_none() {
@@ -84,7 +82,7 @@ impl<D: Disk> Full<D> {
         if self.starvation.flooded.is_none_or(is_lost)
             && !self.is_in_backlog()
             && !self.roots.is_busy(&self.lattice)
-            && (cx.transport.is_some() || cx.floor.may_flood(&cx.clock, Purpose::Watch))
+            && cx.floor.may_flood(&cx.clock, Purpose::Watch)
         {
             self.flood_own_blocks(cx);
         }
@@ -97,7 +95,7 @@ impl<D: Disk> Full<D> {
             lattice.provisional() as usize > lattice.waiting().len() || newest_root > lattice.last_checkpoint().0;
         (has_need || !lattice.store().is_caught_up())
             && !cx.storage_full
-            && cx.better_node() == Some(Destination::Ledger)
+            && cx.floor.better_node() == Some(Destination::Ledger)
             && cx.neighbours.values().any(|neighbour| neighbour.is_light)
             && cx.neighbours.values().all(|neighbour| neighbour.key != *ledger)
     }
@@ -114,11 +112,8 @@ impl<D: Disk> Full<D> {
         let question = Question::watching(challenge, me, vec![head]);
         let query = Query::sign(network, &cx.identity.key, question, builder.finish_message().for_full_node());
         let repeats = self.starvation.flooded.map_or(0, |last| last.repeats + 1);
-        let digest = cx.ask(network, (Kind::Starved, Tier::Ledger), &query).unwrap_or_else(|| {
-            cx.floor.flood(&cx.clock, network, query.clone());
-            query.digest(network)
-        });
-        self.starvation.flooded = Some(Flooded { digest, at: cx.clock.now(), repeats });
+        self.starvation.flooded = Some(Flooded { digest: query.digest(network), at: cx.clock.now(), repeats });
+        cx.floor.flood(&cx.clock, network, query);
     }
 
     /// Takes a trusted node's answer to a flooded query. The ledger packs no carried bundles.

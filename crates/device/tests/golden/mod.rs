@@ -58,10 +58,3 @@ fn fields_that_a_later_build_appends_are_ignored() {
         assert_eq!(Message::decode(&[message.encode(), vec![1, 2, 3]].concat()), Some(message));
     }
 }
-
-/// A frame of `mesh` carries these in its streams.
-#[test]
-fn golden_mesh_items() {
-    let text = records::<kestrel_mesh::wire::Item>();
-    expect_test::expect_file![format!("mesh-items-{}.txt", Config::DEFAULT.newest_version)].assert_eq(&text);
-}

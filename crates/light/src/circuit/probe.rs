@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use kestrel_lattice::Address;
 use kestrel_sync::Peer;
 
-use crate::Ways;
+use crate::Router;
 
 /// Chosen at random by the full node that opens a probe.
 pub type Salt = [u8; 8];
 
 /// The link on which to extend a probe that came from this neighbour.
-pub(super) fn next_hop(router: &Ways, links: &BTreeMap<Peer, Address>, from: Address, salt: Salt) -> Option<Peer> {
+pub(super) fn next_hop(router: &Router, links: &BTreeMap<Peer, Address>, from: Address, salt: Salt) -> Option<Peer> {
     let onward = router.routed_neighbours().filter(|(peer, _)| links[peer] != from);
     let best = onward.min_by_key(|(peer, route)| {
         (route.destination, aversion(salt, &links[peer]), router.is_loop(*peer), route.links())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_sync::{Clock, Peer, Timer};
 
 use super::{Leg, Switch};
-use crate::{Destination, Ways};
+use crate::{Destination, Router};
 
 /// A wallet keeps at most so many circuits of this kind open.
 const MOST_SPLICES: usize = 16;
@@ -33,7 +33,7 @@ struct Border {
 
 impl Splicer {
     /// Opens the circuits that are due. `is_full` says whether a neighbour is a full node.
-    pub fn poll(&mut self, clock: &Clock, router: &Ways, switch: &mut Switch, is_full: impl Fn(Peer) -> bool) {
+    pub fn poll(&mut self, clock: &Clock, router: &Router, switch: &mut Switch, is_full: impl Fn(Peer) -> bool) {
         self.borders.retain(|peer, _| switch.has_link(*peer));
         let Some((ours, next_hop)) = router.route().zip(router.next_hop()) else { return };
         // There is one ledger, so of two routes that name different ones, one is false. A liar could change it without end.

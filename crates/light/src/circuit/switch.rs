@@ -11,7 +11,7 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use super::tree::Branch;
 use super::{CELL_BYTES, Cell, CircuitId, Data, Join, Salt, Stream, probe};
-use crate::{Message, Ways};
+use crate::{Message, Router};
 
 /// The window of each stream, in bytes. Control cells share a lane with queries, so theirs is smaller.
 const WINDOWS: [usize; 2] = [16 << 10, 32 << 10];
@@ -182,7 +182,7 @@ impl Switch {
     }
 
     /// Takes a neighbour's cell. `can_end` says whether a new circuit may end here.
-    pub fn hear(&mut self, clock: &Clock, router: &Ways, peer: Peer, id: CircuitId, cell: Cell, can_end: bool) {
+    pub fn hear(&mut self, clock: &Clock, router: &Router, peer: Peer, id: CircuitId, cell: Cell, can_end: bool) {
         let leg = Leg { peer, number: id.number, is_ours: !id.is_senders };
         match cell {
             Cell::Open(_) | Cell::Probe(..) | Cell::Join(_) | Cell::Follow(_) => {
@@ -229,7 +229,7 @@ impl Switch {
         std::mem::take(&mut self.out)
     }
 
-    fn hear_open(&mut self, clock: &Clock, router: &Ways, leg: Leg, opening: Cell, can_end: bool) {
+    fn hear_open(&mut self, clock: &Clock, router: &Router, leg: Leg, opening: Cell, can_end: bool) {
         if leg.is_ours || self.is_open(&leg) {
             return;
         }
@@ -251,7 +251,7 @@ impl Switch {
     }
 
     /// The link on which to extend a circuit that has come by this leg, and the cell to send there.
-    fn next_hop(&self, router: &Ways, leg: Leg, opening: &Cell) -> Option<(Peer, Cell)> {
+    fn next_hop(&self, router: &Router, leg: Leg, opening: &Cell) -> Option<(Peer, Cell)> {
         match *opening {
             Cell::Open(hops_left) => Some((router.next_hop_for(leg.peer)?, Cell::Open(hops_left.checked_sub(1)?))),
             // The probe has gone round a loop.

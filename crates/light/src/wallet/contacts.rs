@@ -2,7 +2,7 @@
 
 use kestrel_lattice::Address;
 
-use crate::{Route, Ways};
+use crate::{Route, Router};
 
 #[derive(Default)]
 pub(super) struct Contacts {
@@ -16,7 +16,7 @@ impl Contacts {
     }
 
     /// Returns those that have gone since the last call.
-    pub fn follow_neighbours(&mut self, router: &Ways) -> Vec<Address> {
+    pub fn follow_neighbours(&mut self, router: &Router) -> Vec<Address> {
         if router.neighbours().eq(&self.neighbours) {
             return Vec::new();
         }
@@ -26,7 +26,7 @@ impl Contacts {
     }
 
     /// Says whether the route has come to end at a gateway, or at another one, since the last call.
-    pub fn follow_gateway(&mut self, router: &Ways) -> bool {
+    pub fn follow_gateway(&mut self, router: &Router) -> bool {
         let before = self.gateway;
         self.gateway = router.route().and_then(Route::gateway);
         self.gateway.is_some() && self.gateway != before

@@ -80,7 +80,7 @@ impl FloodedChecks {
             && clock.has_listened(Timer::FloodedCheck, self.interrupted_since.unwrap_or(open.at))
         {
             open.has_timed_out = true;
-            self.note_silence();
+            self.nodes.iter_mut().for_each(|node| node.is_doubted |= node.owes_answer);
         }
     }
 
@@ -99,16 +99,6 @@ impl FloodedChecks {
     /// It has answered by any way.
     pub fn note_answer(&mut self, by: Destination) {
         self.no_better_than(by).for_each(|node| (node.owes_answer, node.is_doubted) = (false, false));
-    }
-
-    /// A check has gone to the nodes that are in reach.
-    pub fn note_asked(&mut self) {
-        self.nodes.iter_mut().for_each(|node| node.owes_answer = node.is_in_reach);
-    }
-
-    /// It has had its time.
-    pub fn note_silence(&mut self) {
-        self.nodes.iter_mut().for_each(|node| node.is_doubted |= node.owes_answer);
     }
 
     /// Takes an answer that the floor has brought, if it is to the last flooded check.
@@ -154,7 +144,7 @@ impl LightWallet {
         let payees = query.question.payees().to_vec();
         self.flooded_checks.open =
             Some(Open { digest, at: clock.now(), payees, answered_by: None, has_timed_out: false });
-        self.flooded_checks.note_asked();
+        self.flooded_checks.nodes.iter_mut().for_each(|node| node.owes_answer = node.is_in_reach);
         clock.wake_after(Timer::FloodedCheck);
         floor.flood(clock, self.holdings.held.network(), query);
     }

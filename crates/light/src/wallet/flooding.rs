@@ -70,11 +70,6 @@ impl Flooding {
         }
     }
 
-    /// The newest query has had no answer.
-    pub fn note_waiting(&mut self, clock: &Clock) {
-        self.silent_since.get_or_insert(clock.now());
-    }
-
     pub fn note_renewal(&mut self, clock: &Clock) {
         self.heard_at = clock.now();
     }
@@ -128,10 +123,10 @@ impl LightWallet {
     }
 
     /// Whether a heartbeat has named a later checkpoint than that, and an answer or its renewal is long overdue.
-    pub fn is_balance_stale(&self, now: Duration, ledger_checkpoint: Option<u64>) -> bool {
+    pub fn is_balance_stale(&self, now: Duration, floor: &Floor) -> bool {
         let is_unanswered = self.flooding.silent_since.is_some_and(|since| now >= since + Timer::FloodAgain.period());
         let is_unrenewed = now >= self.flooding.heard_at + Timer::Renewal.period() + Timer::Heartbeat.period();
-        (is_unanswered || is_unrenewed) && ledger_checkpoint > Some(self.balance_checkpoint())
+        (is_unanswered || is_unrenewed) && floor.ledger_checkpoint() > Some(self.balance_checkpoint())
     }
 
     /// Whether any route to a certified node has lately been claimed. Under congestion routes come and go, and a distance

@@ -11,12 +11,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_mesh::Tier;
 use kestrel_sync::{Clock, Timer};
 
 use super::LightWallet;
 use super::queries::Asked;
-use crate::{Answer, Destination, Nearest, Router, Way};
+use crate::{Answer, Destination, Router, Way};
 
 #[derive(Default)]
 pub(super) struct Shortcut {
@@ -24,8 +23,6 @@ pub(super) struct Shortcut {
     is_open: bool,
     /// Whether that claims to end at a certified node.
     is_certified: bool,
-    /// Whether nothing shows that this node has the ledger in reach.
-    is_unproved: bool,
     /// See [`Router::healed_at`].
     healed_at: Option<Duration>,
     asked_at: Duration,
@@ -59,26 +56,6 @@ impl Shortcut {
         let shortcut = route.and(shortcuts.next_hop()).and(shortcuts.route());
         self.is_open = shortcut.is_some();
         self.is_certified = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
-    }
-
-    /// The same under `mesh`, where a node answers even if it is not fresh. So its answer proves nothing without heartbeats.
-    pub fn follow_nearest(&mut self, nearest: &Nearest) {
-        self.healed_at = nearest.healed_at();
-        if self.healed_at.is_none() {
-            (self.served_since, self.backlog) = (None, None);
-        }
-        self.is_unproved = !nearest.heartbeats().are_coming;
-        self.is_open = nearest.shortcut().is_some();
-        self.is_certified = nearest.shortcut().is_some_and(Destination::is_trusted);
-    }
-
-    /// The kind of node that a query needs, if it takes the shortcut.
-    pub fn tier(&self, way: Way) -> Option<Tier> {
-        match way {
-            Way::Route => None,
-            Way::Shortcut if self.is_certified => Some(Tier::Certified),
-            Way::Shortcut => Some(Tier::Full),
-        }
     }
 
     pub fn way(&self, clock: &Clock) -> Way {
@@ -158,7 +135,7 @@ impl Shortcut {
 
     /// Whether a fresh certified node has lately answered there, or the watch has been renewed.
     pub fn is_serving(&self, clock: &Clock) -> bool {
-        !self.is_unproved && self.fresh_at.is_some_and(|at| clock.now() < at + Timer::QueryLifetime.period())
+        self.fresh_at.is_some_and(|at| clock.now() < at + Timer::QueryLifetime.period())
     }
 }
 

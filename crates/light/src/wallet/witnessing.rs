@@ -6,7 +6,7 @@ use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Keeping;
 
 use super::{LightWallet, Record};
-use crate::Ways;
+use crate::Router;
 
 impl LightWallet {
     /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
@@ -45,7 +45,7 @@ impl LightWallet {
     }
 
     /// A witnessed block that the node may lack is due as soon as its owner has gone.
-    pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Ways) {
+    pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Router) {
         let gone = self.contacts.follow_neighbours(router);
         if gone.is_empty() {
             return;
@@ -62,7 +62,7 @@ impl LightWallet {
     }
 
     /// The last gateway may have failed before it uploaded what it had confirmed, so a new one is asked about that at once.
-    pub(super) fn follow_gateway(&mut self, clock: &Clock, router: &Ways) {
+    pub(super) fn follow_gateway(&mut self, clock: &Clock, router: &Router) {
         self.watches.can_settle = router.route().is_some_and(|route| route.gateway().is_some());
         if !self.contacts.follow_gateway(router) {
             return;

@@ -221,7 +221,7 @@ pub(crate) fn minute_of(clock: &dyn Clock) -> u32 {
     u32::try_from(seconds_of(clock) / 60).unwrap_or(u32::MAX)
 }
 
-pub(crate) fn seconds_of(clock: &dyn Clock) -> u64 {
+fn seconds_of(clock: &dyn Clock) -> u64 {
     clock.calendar().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs())
 }
 

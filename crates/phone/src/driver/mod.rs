@@ -34,7 +34,7 @@ use self::tally::Tally;
 pub use self::thread::DeviceThread;
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
-use crate::calls::pay::{minute_of, seconds_of};
+use crate::calls::pay::minute_of;
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -271,7 +271,7 @@ impl Driver {
 
     fn run_batch(&mut self, woken: Woken, finish: &mpsc::UnboundedSender<Finished>) -> io::Result<()> {
         self.device.set_time(self.uptime());
-        self.device.set_calendar(seconds_of(&*self.clock));
+        self.device.set_minute(minute_of(&*self.clock));
         let (mut replies, is_only_call) = (Vec::new(), matches!(woken, Woken::Call(_)));
         match woken {
             Woken::Job(finished) => self.device.finish(finished),

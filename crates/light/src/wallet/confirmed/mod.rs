@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockId, Body, Keyring, Verdict};
 use kestrel_proof::{Builder, Evidence, Judgement, Prover, Terms, Verified};
-use kestrel_sync::{Clock, Timer};
+use kestrel_sync::Clock;
 use kestrel_wallet::Repayment;
 
 use self::fetching::ProofQueue;
@@ -27,7 +27,7 @@ use self::replay::Replay;
 use super::holdings::Charges;
 use super::opinion::Opinion;
 use super::{Entry, LightWallet, Record};
-use crate::{Destination, Item, SignedConfirmation, Standing, Want, Ways};
+use crate::{Destination, Item, Router, SignedConfirmation, Standing, Want};
 
 /// The verdicts that certified nodes have given to the payments that are `waiting` by the wallet's own evidence.
 #[derive(Default)]
@@ -88,12 +88,7 @@ impl Confirmations {
         self.proofs.traded_at = clock.now();
     }
 
-    /// Whether she has done so in the last seconds.
-    pub fn has_just_traded(&self, clock: &Clock) -> bool {
-        !self.proofs.traded_at.is_zero() && clock.now() < self.proofs.traded_at + Timer::Check.period()
-    }
-
-    pub fn follow_route(&mut self, router: &Ways) {
+    pub fn follow_route(&mut self, router: &Router) {
         self.proofs.links = router.route().map_or(1, |route| route.links().max(1) as u64);
     }
 

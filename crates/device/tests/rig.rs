@@ -1,10 +1,6 @@
 //! Devices that are woken only when they ask to be, joined by links with a delay.
 
-mod tap;
-
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use kestrel_device::{Action, Device, Lane, Message, SettlementState};
@@ -14,8 +10,6 @@ use kestrel_light::Destination;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, Identity, Order, Refusal};
-
-use self::tap::{Tap, Way};
 
 /// Device 0 is always the ledger.
 pub const LEDGER: usize = 0;
@@ -61,8 +55,7 @@ pub struct Mesh {
     /// Whether an urgent message overtakes the others on a slow link.
     pub has_lanes: bool,
     pub on_send: Observer,
-    /// It has the meddler.
-    tap: Rc<RefCell<Tap>>,
+    meddler: Meddler,
     nodes: Vec<Node>,
     links: BTreeMap<Peer, [usize; 2]>,
     flying: VecDeque<(Duration, Peer, usize, Vec<u8>)>,
@@ -105,15 +98,13 @@ impl Mesh {
 
     /// The same a second after the links to the ledger have gone.
     pub fn just_cut_off(kinds: &str) -> Self {
-        let town = Town::new(&vec![BALANCE; kinds.len() + 1]);
-        let tap = Tap::new(town.fixture.network.clone(), (town.keys[1].clone(), town.fixture.vouch(&town.keys[1])));
         let mut mesh = Self {
-            town,
+            town: Town::new(&vec![BALANCE; kinds.len() + 1]),
             now: Duration::ZERO,
             is_settling: true,
             redials: false,
             has_lanes: false,
-            tap: Rc::new(RefCell::new(tap)),
+            meddler: Box::new(|_, _, message| vec![message]),
             on_send: Box::new(|_, _, _, _| {}),
             nodes: Vec::new(),
             links: BTreeMap::new(),
@@ -272,23 +263,17 @@ impl Mesh {
     fn cut_where(&mut self, is_cut: impl Fn(&[usize; 2]) -> bool) {
         for (peer, ends) in Vec::from_iter(self.links.extract_if(.., |_, ends| is_cut(ends))) {
             ends.into_iter().for_each(|end| self[end].link_down(peer));
-            self.tap.borrow_mut().link_down(peer);
         }
     }
 
     pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, Message) -> Vec<Message> + 'static) {
-        self.tap.borrow_mut().meddler = Box::new(meddler);
+        self.meddler = Box::new(meddler);
     }
 
     /// One device says this to a neighbour, unseen by the meddler and with no delay.
     pub fn say(&mut self, from: usize, to: usize, message: impl Into<Message>) {
-        let (peer, now, mut message) = (self.link_between(from, to), self.uptime(to), Some(message.into()));
-        if self[from].uses_mesh() {
-            message = message.and_then(|it| self.tap.borrow_mut().translate(Way { peer, from, to }, it));
-        }
-        if let Some(message) = message {
-            self[to].receive(peer, &message.encode(), now);
-        }
+        let (peer, now) = (self.link_between(from, to), self.uptime(to));
+        self[to].receive(peer, &message.into().encode(), now);
     }
 
     /// Makes the messages from one device to another so much slower.
@@ -439,7 +424,6 @@ impl Mesh {
         let links = Vec::from_iter(self.links.extract_if(.., |_, ends| ends.contains(&node)));
         for (peer, [a, b]) in &links {
             self[a + b - node].link_down(*peer);
-            self.tap.borrow_mut().link_down(*peer);
         }
         self.paused = Some(node);
         self.wait(seconds);
@@ -460,33 +444,13 @@ impl Mesh {
         }
         for node in 0..self.nodes.len() {
             let now = self.uptime(node);
-            let is_due = self[node].wake_at().is_some_and(|at| at <= now) || self.tap.borrow_mut().take_wake_up(node);
-            if self.paused != Some(node) && is_due {
-                self.flush(node).into_iter().for_each(|action| self.act(node, action));
+            if self.paused != Some(node) && self[node].wake_at().is_some_and(|at| at <= now) {
+                self.timed(node, |device| device.flush(now))
+                    .unwrap()
+                    .into_iter()
+                    .for_each(|action| self.act(node, action));
             }
         }
-    }
-
-    fn flush(&mut self, node: usize) -> Vec<Action> {
-        let now = self.uptime(node);
-        if !self[node].uses_mesh() {
-            return self.timed(node, |device| device.flush(now)).unwrap();
-        }
-        let neighbours = self.links.keys().filter_map(|peer| Some((*peer, self.other_end(*peer, node)?)));
-        let (tap, neighbours) = (self.tap.clone(), BTreeMap::from_iter(neighbours));
-        tap.borrow_mut().network = self[node].network().clone();
-        let tap: kestrel_mesh::Tap = Box::new(move |link, stream, next| match neighbours.get(&Peer(link.0)) {
-            Some(to) => tap.borrow_mut().next_item(Way { peer: Peer(link.0), from: node, to: *to }, stream, next),
-            None => next(),
-        });
-        let actions = kestrel_mesh::with_tap(tap, || self.timed(node, |device| device.flush(now))).unwrap();
-        let sent = std::mem::take(&mut self.tap.borrow_mut().sent);
-        for (way, message, bytes) in sent {
-            (self.on_send)(way.from, way.to, &message, bytes);
-        }
-        let made = std::mem::take(&mut self.tap.borrow_mut().made);
-        made.into_iter().for_each(|(way, message)| self.transmit(way, &message));
-        actions
     }
 
     /// What a device's clock says.
@@ -520,11 +484,22 @@ impl Mesh {
         match action {
             Action::Send(peer, message) => {
                 let Some(to) = self.other_end(peer, from) else { return };
-                let (way, uses_mesh) = (Way { peer, from, to }, self[from].uses_mesh());
-                let mut tap = self.tap.borrow_mut();
-                let messages = if uses_mesh { tap.meddle(way, message) } else { (tap.meddler)(from, to, message) };
-                drop(tap);
-                messages.iter().for_each(|message| self.transmit(way, message));
+                let delay = DELAY + self.delays.get(&(from, to)).copied().unwrap_or_default();
+                for message in (self.meddler)(from, to, message) {
+                    let (bytes, mut arrives_at) = (self[from].encode(peer, &message), self.now + delay);
+                    (self.on_send)(from, to, &message, bytes.len());
+                    if let Some(link) = self.rates.get_mut(&(from, to)) {
+                        let sending = Duration::from_secs(bytes.len() as u64) / link.bytes_a_second;
+                        link.busy_until = self.now.max(link.busy_until) + sending;
+                        arrives_at = link.busy_until + delay;
+                        if self.has_lanes && message.lane() == Lane::Urgent {
+                            link.urgent_until = self.now.max(link.urgent_until) + sending;
+                            arrives_at = link.urgent_until + delay;
+                        }
+                    }
+                    let place = self.flying.partition_point(|(at, ..)| *at <= arrives_at);
+                    self.flying.insert(place, (arrives_at, peer, to, bytes));
+                }
             }
             Action::Close(peer) => {
                 let Some(to) = self.other_end(peer, from) else { return };
@@ -536,34 +511,8 @@ impl Mesh {
         }
     }
 
-    fn transmit(&mut self, Way { peer, from, to }: Way, message: &Message) {
-        let delay = DELAY + self.delays.get(&(from, to)).copied().unwrap_or_default();
-        let (bytes, mut arrives_at) = (self[from].encode(peer, message), self.now + delay);
-        // The observer has been told of a frame's items.
-        let counted = if let Message::Mesh(frame) = message { frame.stream_bytes() } else { 0 };
-        (self.on_send)(from, to, message, bytes.len() - counted);
-        if let Some(link) = self.rates.get_mut(&(from, to)) {
-            let sending = Duration::from_secs(bytes.len() as u64) / link.bytes_a_second;
-            link.busy_until = self.now.max(link.busy_until) + sending;
-            arrives_at = link.busy_until + delay;
-            if self.has_lanes && message.lane() == Lane::Urgent {
-                link.urgent_until = self.now.max(link.urgent_until) + sending;
-                arrives_at = link.urgent_until + delay;
-            }
-        }
-        let place = self.flying.partition_point(|(at, ..)| *at <= arrives_at);
-        self.flying.insert(place, (arrives_at, peer, to, bytes));
-    }
-
     fn other_end(&self, peer: Peer, node: usize) -> Option<usize> {
-        let [a, b] = *self.links.get(&peer)?;
-        if a == node {
-            Some(b)
-        } else if b == node {
-            Some(a)
-        } else {
-            None
-        }
+        self.links.get(&peer)?.iter().copied().find(|end| *end != node)
     }
 }
 
