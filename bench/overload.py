@@ -4,7 +4,7 @@
     overload.py KESTREL --phones 1000 --phases double,starve
 
 double   people pay at twice the peak for a minute, here and in the other catchments.
-starve   every node runs on a quarter of the cores for a minute of the peak. The links keep all their cores.
+starve   every node runs on a quarter of the cores for five minutes of the peak. The links keep all their cores.
 
 The peak then goes on for 90 s. A payment is late if it is not final on both phones in 15 s. `recovered_s` runs from the
 end of the overload until the last late payment is final, and over 60 s is a miss.
@@ -18,7 +18,7 @@ from pathlib import Path
 import catchment
 from catchment_mesh import Json, Meter, now
 
-OVERLOAD_S, AFTER_S = 60, 90
+DOUBLE_S, STARVE_S, AFTER_S = 60, 300, 90
 LATE_S, RECOVERY_S = 15, 60
 
 
@@ -26,10 +26,10 @@ class Overload(catchment.Run):
     PHASES = (*catchment.Run.PHASES, "double", "starve")
 
     async def double(self) -> Json:
-        return await self.overload(peaks=2, share_of_cores=1)
+        return await self.overload(DOUBLE_S, peaks=2, share_of_cores=1)
 
     async def starve(self) -> Json:
-        return await self.overload(peaks=1, share_of_cores=0.25)
+        return await self.overload(STARVE_S, peaks=1, share_of_cores=0.25)
 
     def confine(self, cores: list[int]) -> None:
         """Keeps every thread of every node to these cores."""
@@ -38,12 +38,12 @@ class Overload(catchment.Run):
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread.name), cores)
 
-    async def overload(self, peaks: int, share_of_cores: float) -> Json:
+    async def overload(self, seconds: int, peaks: int, share_of_cores: float) -> Json:
         mesh, cores = self.mesh, sorted(os.sched_getaffinity(0))
         self.confine(cores[: math.ceil(len(cores) * share_of_cores)])
         mesh.trade_elsewhere(peaks)
         meter = Meter(mesh)
-        during = await self.trade(self.args.rate * peaks, OVERLOAD_S)
+        during = await self.trade(self.args.rate * peaks, seconds)
         costs_during, ended = meter.read(), now()
 
         self.confine(cores)

@@ -30,7 +30,10 @@ impl HeadShortcut {
                     *open_at = clock.now();
                 }
                 let is_lost = !is_open && clock.expired(Timer::QueryAgain, *open_at);
-                if is_lost || clock.expired(Timer::LongestQueue, *at + clock.overload_delay()) {
+                let delay = if kestrel_sync::x("patient") { Timer::LostQuery.period() } else { Duration::ZERO };
+                let is_lost = is_lost && clock.expired(Timer::QueryAgain, *open_at + delay / 4);
+                if is_lost || clock.expired(Timer::LongestQueue, *at + clock.overload_delay().max(delay)) {
+                    tracing::info!("XL lost={is_lost}");
                     *self = Self::Left(clock.now());
                 }
                 false
@@ -41,6 +44,10 @@ impl HeadShortcut {
             }
             _ => false,
         }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self { Self::Untried => "untried", Self::Asked { .. } => "asked", Self::Answered => "answered", Self::Left(_) => "left" }
     }
 
     /// The way for a query towards the ledger. `is_wanted` says whether she would take the shortcut for her first.

@@ -69,6 +69,12 @@ impl<D: Disk> Device<D> {
         self.role.has_owner() && self.unsaved() == 0
     }
 
+    /// Whether it is a light wallet in a mesh that is starting up or overloaded.
+    pub fn spares_work(&self) -> bool {
+        let clock = &self.cx.clock;
+        self.role.light().is_some() && (self.cx.start_up.is_village_starting(clock) || clock.is_overloaded())
+    }
+
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.
     pub fn wake_at(&self) -> Option<Duration> {
         if self.sleep.has_news || self.sleep.has_transit || self.has_new_work() {

@@ -26,7 +26,7 @@ pub use kestrel_lattice::{BadRun, Run, VerifiedRun};
 pub use meter::Meter;
 pub use missing_set::MissingSet;
 pub use request::Requests;
-pub use timer::{Clock, Relinking, Timer};
+pub use timer::{x, Clock, Relinking, Timer};
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

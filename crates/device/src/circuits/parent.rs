@@ -141,6 +141,7 @@ impl<D: Disk> Device<D> {
             end.rejoins_left -= 1;
         }
         let is_direct = reaches_ledger && !has_parent && parent.attempts.count % 2 == 1;
+        tracing::info!("XC opens ledger={reaches_ledger} parent={has_parent} direct={is_direct}");
         let join = Join::new(&self.cx.identity.address(), is_direct);
         let leg = self.open_circuit(next_hop, if reaches_ledger { Cell::Join(join) } else { Cell::Open(u8::MAX) });
         // The detour may have failed only because routes were changing.

@@ -11,10 +11,13 @@ use kestrel_sync::{Clock, Meter, Timer};
 use serde::{Deserialize, Serialize};
 
 use crate::Destination;
+use crate::route::is_small_gain;
 
 /// A greater distance is infinite. That ends the count to infinity after a loss.
 const FURTHEST: u8 = 64;
 const INFINITE: u8 = FURTHEST + 1;
+/// A greater distance is announced as soon as it falls at all, since it may be infinite a few links further on.
+const FAR: u8 = 48;
 /// A distance on a link may rise by so much at once, which allows for eight losses. After that it may rise by one in each
 /// [`Timer::DistanceRefill`]. It can fall only as far as it has risen, so this bounds what a flapping distance costs.
 const RISES: u32 = 8 * INFINITE as u32;
@@ -92,6 +95,15 @@ impl Announcer {
     /// The announcement that is due, if any. Only a rise is ever held back for long, so no liar can hide a node.
     pub fn poll(&mut self, clock: &Clock, actual: Distances) -> Option<Distances> {
         if actual == self.told || self.told_at.is_some_and(|at| !clock.expired(Timer::Distances, at)) {
+            return None;
+        }
+        let can_wait = |told: Option<u8>, actual: Option<u8>| {
+            told == actual || links(told) <= FAR && is_small_gain(links(told).into(), links(actual).into())
+        };
+        if can_wait(self.told.ledger, actual.ledger)
+            && can_wait(self.told.certified, actual.certified)
+            && self.told_at.is_some_and(|at| !clock.expired(Timer::ShorterRoute, at))
+        {
             return None;
         }
         let next = Distances {

@@ -275,6 +275,10 @@ impl LightWallet {
         self.errand_lists.is_village_starting = is_starting;
     }
 
+    pub(super) fn is_village_starting(&self) -> bool {
+        self.errand_lists.is_village_starting
+    }
+
     /// Takes a neighbour's list.
     pub fn hear_errands(&mut self, clock: &Clock, from: Address, kind: ErrandKind, mut errands: Vec<Errand>) {
         if self.heard.left(clock.now(), &from) == 0 {

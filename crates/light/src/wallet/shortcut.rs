@@ -58,6 +58,10 @@ impl Shortcut {
         self.is_certified = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
     }
 
+    pub fn why(&self, clock: &Clock) -> &'static str {
+        if !self.is_open { "shut" } else if self.has_failed(clock) { "avoid" } else if self.needs_certified_node(clock) { "needs" } else if self.is_certified { "cert" } else { "full" }
+    }
+
     pub fn way(&self, clock: &Clock) -> Way {
         if self.has_failed(clock) || self.needs_certified_node(clock) { Way::Route } else { Way::Shortcut }
     }

@@ -193,6 +193,7 @@ pub fn spawn(
         callers,
         dates: handle.dates.clone(),
         tally: Tally::default(),
+        cpu: 0,
         links: links.clone(),
         inbox,
         queue: FairQueue::new(),
@@ -219,6 +220,7 @@ struct Driver {
     callers: Callers,
     dates: Arc<Mutex<CheckpointDates>>,
     tally: Tally,
+    cpu: i64,
     inbox: Inbox,
     queue: FairQueue,
     calls: mpsc::Receiver<Call>,
@@ -259,9 +261,18 @@ impl Driver {
                 () = std::future::ready(()), if self.queue.has_one(now) => Woken::Timer,
                 () = alarm.sleep_for(sleep) => Woken::Timer,
             };
+            let name = match &woken { Woken::Job(_) => "Wake.Job", Woken::Call(_) => "Wake.Call", Woken::Link(_) => "Wake.Link", Woken::Timer => "Wake.Timer" };
+            let cpu = || { let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime); t.tv_sec * 1_000_000 + t.tv_nsec / 1000 };
+            let before = if kestrel_sync::x("cpu") { cpu() } else { 0 };
             match &standby {
                 Some(standby) => standby.during(|| self.run_batch(woken, &finish))?,
                 None => self.run_batch(woken, &finish)?,
+            }
+            if kestrel_sync::x("cpu") {
+                let after = cpu();
+                self.tally.add(name, (after - before) as usize);
+                self.tally.add("Wake.Between", (before - self.cpu) as usize);
+                self.cpu = after;
             }
             if standby.is_some() && (self.queue.has_one(self.uptime()) || !self.calls.is_empty()) {
                 tokio::task::yield_now().await;

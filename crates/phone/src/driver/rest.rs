@@ -15,12 +15,13 @@ pub struct Rest {
     /// None while the links rest.
     awake_until: Option<Duration>,
     payments_seen: u32,
+    paid_at: Option<Duration>,
     is_in_use: Arc<AtomicBool>,
 }
 
 impl Rest {
     pub fn new(is_in_use: Arc<AtomicBool>) -> Self {
-        Self { awake_until: Some(AWAKE_FOR), payments_seen: 0, is_in_use }
+        Self { awake_until: Some(AWAKE_FOR), payments_seen: 0, paid_at: None, is_in_use }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -31,8 +32,12 @@ impl Rest {
     pub fn poll(&mut self, now: Duration, device: &Device<Folder>, links: &Links) {
         let has_call = self.is_in_use.swap(false, Ordering::Relaxed);
         let has_payment = device.payments_seen() != self.payments_seen;
+        let has_payment = has_payment && !(kestrel_sync::x("rest") && now < Duration::from_secs(2));
         self.payments_seen = device.payments_seen();
-        let is_over = self.awake_until.is_none_or(|until| until <= now);
+        let is_sparing = kestrel_sync::x("rest") && device.spares_work();
+        if has_payment { self.paid_at = Some(now); }
+        let has_call = has_call && !is_sparing;
+        let is_over = self.awake_until.is_none_or(|until| until <= now) || is_sparing && self.paid_at.is_none_or(|at| at + AWAKE_FOR <= now);
         if has_call || has_payment || is_over && !device.may_rest() {
             if self.awake_until.is_none() {
                 tracing::debug!("the links wake");

@@ -25,6 +25,11 @@ impl Tally {
         }
     }
 
+    pub fn add(&mut self, kind: &str, n: usize) {
+        let sent = self.sent.entry(kind.into()).or_default();
+        *sent = (sent.0 + 1, sent.1 + n);
+    }
+
     pub fn poll(&mut self, now: Duration) {
         if !self.sent.is_empty() && now >= self.logged_at + PERIOD {
             let sent = std::mem::take(&mut self.sent).into_iter();

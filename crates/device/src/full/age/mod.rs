@@ -107,6 +107,7 @@ impl<D: Disk> Full<D> {
 
     fn hear_response(&mut self, cx: &mut Context<D>, peer: Peer, response: Response) {
         let Some(answered) = self.age.hear_response(self.lattice.network(), peer, response) else { return };
+        tracing::info!("XS stamp took {}", "+".repeat((cx.clock.now() - answered.sent_at).as_secs().min(20) as usize / 4));
         if let Heads::Later(heads) = &answered.heads {
             heads.iter().for_each(|head| self.gossip.fetch(peer, *head));
         }
