@@ -196,6 +196,27 @@ impl<S: BlockStore> Lattice<S> {
             self.note_equivocation(roll_up.last);
             return false;
         }
+        if std::env::var("MERGED").is_ok() {
+            let mut run: Vec<(RollUp, u32)> = Vec::new();
+            for (&(_, index), it) in &self.checkpoints.roll_ups.waiting {
+                if run.last().is_none_or(|(last, _)| last.hash == it.prev) { run.push((*it, index)) } else { break }
+            }
+            let all = run.iter().flat_map(|(_, index)| self.store.checkpoint_by_refs(*index).1);
+            let mut all = Vec::from_iter(all);
+            all.sort_unstable();
+            let mut last = vec![None; self.store.addresses() as usize];
+            all.into_iter().for_each(|at| last[self.fields(at).account.0 as usize] = Some(at));
+            let mut heads = Vec::from_iter(last.into_iter().flatten());
+            heads.sort_unstable();
+            self.try_to_anchor(&mut Attempt::new((crate::Checkpoint::for_roll_up(&[]), heads))).expect("all is held");
+            for (roll_up, index) in run {
+                let from = self.last_checkpoint().0 + 1;
+                self.checkpoints.skip_to(&roll_up, index);
+                self.checkpoints.roll_ups.waiting.remove(&(roll_up.first, index));
+                self.checkpoints.roll_ups.gaps.insert(roll_up.last, Gap { from, roll_up, index });
+            }
+            return true;
+        }
         let mut attempt = match self.checkpoints.roll_ups.attempt.take() {
             Some((tried, attempt)) if tried == index => attempt,
             _ => Attempt::new(self.store.checkpoint_by_refs(index)),
