@@ -21,6 +21,17 @@ No test's limits, timing, workload or seed changed.
 - **A test on real processes starts only when the machine has room** (`.ci/when-idle`). A fixed number at a time was too many at the start, where the heaviest are, and too few at the end.
 - The build is flushed to the disk before any test starts, and the two tests of a month keep their cores.
 
+## Runs since
+Each had the dependencies built already.
+
+| Commit | Beside it | Whole | Build | Tests on real processes that failed by timing |
+|---|---|---|---|---|
+| 1d8954ff | Builds, benchmarks and other tests, at a load of up to 500 | Stopped after 17 minutes | 430 s | Seven. A turn ends after 3 s, so a machine that others fill is still overloaded. |
+| f1b67246 | A release build, and a few small runs | 1,005 s | 301 s | None |
+| 0a66abbe | The same | 990 s | 267 s | None |
+
+So CI misses its aim of 600 s. It needs about 17,000 s of processor, which is 530 s of 32 cores with none idle.
+
 ## Not done
 - Running the stages in turn would cost about ten minutes more (calculated).
 - A profile of the month's test is flat: offers take 38%, spread over ordering, proofs and maps. No small change would shorten it much.
