@@ -22,6 +22,8 @@ test("while a sale waits, the page says why and for how long at most, in each la
 
   await ledger.stop();
   await allSee(/has just dropped.*\W[1-6]0\W+more seconds/, /vient d’être coupée.*\W[1-6]0\W+secondes/, /انقطع الاتصال.*([1-6]0|[١-٦]٠)/);
+  // Only one screen is told to hand over, and any of the three could be first.
+  for (const page of pages.slice(1)) await page.close();
   await sees(till, ".checks .finality", /\W10\W+more seconds/);
   await sees(till, ".banner.accept, .banner.risky", "3.00");
 });
