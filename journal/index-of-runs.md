@@ -48,5 +48,6 @@ What was measured or checked, on the commit that each entry names. [Performance]
 - [Where a catchment's time goes](catchment-time.md)
 - [The promises with named winners, stamps and boats](promise-check-17.md)
 - [Trying to break refunds, erasure, the notice, paying ahead and roll-ups](breaking-refunds-erasure-and-notices.md)
+- [A rehearsal of the upgrade, and a second try at the new features](upgrade-rehearsal.md)
 - [The promises after the split of the device, with refunds, notices and erasures](promise-check-18.md)
 - [A reading of the tests that changed after 22fac1b3](review-of-changed-tests-18.md)
