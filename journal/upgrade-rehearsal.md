@@ -44,7 +44,7 @@ The first six are cases in `regressions/parts_and_dates.py`. The pages are in `b
 |---|---|
 | Text | Markup, placeholders, a right-to-left override, 399 accents on one letter and 199 lines, in the notice in three languages. The first of those in names of households, places and a kiosk, on the console in English. |
 | The notice | Bad days, zones and limits, unknown fields, control characters and 401 characters were refused clearly. |
-| Paying ahead | Two officers at once, with two days or two names. An approval with the day left out, or after the day. An early claim. Closings to an heir and to the agency. |
+| Paying ahead | Two officers at once, with two days or two names. An approval with the day left out, or after the day. An early claim. Closings to an heir and to the agency. The same file under a new name once the day had come, also on an empty disk. |
 | Files of grants | 67 variants of one file. None was misread: 57 gave its result, and the others a fault, a refusal or no rows. |
 | Refunds | Of a cash-out from either end, of a payment to oneself, by an heir, to a closed payer, with too little money, under kills, and with a PIN that was given for another sale. |
 | Serving | Empty and huge keys, a wrong amount, a request that was never opened, and the till and the history at once. |
@@ -57,6 +57,7 @@ The first six are cases in `regressions/parts_and_dates.py`. The pages are in `b
 - `kestrel boat` passes over a file whose ending is in capitals, and says nothing. Two such commands at once make one blame "a large merge".
 - An erased stall's later cash-out has no bank account, and none can be added. The manual now says so.
 - The till points out what a closing has forwarded, even a grant that is not due, and lets the owner count that as a customer's.
+- An agency whose calendar is in 1970 signs a last selling day that is long over, and only then says that it is. That takes a flat battery and a mistyped year together.
 - One name of 190 letters with no space pushes the sums out of sight in the Cash out table.
 
 ## Not tried
