@@ -85,6 +85,7 @@ forward! {
     fn has_compared(&self) -> bool = wallet(node, cx);
     fn may_answer_look_ups(&self) -> bool = wallet(node, cx);
     fn lacks_lost_checkpoints(&self) -> bool = wallet(node, cx);
+    fn may_tell_others_balances(&self) -> bool = wallet(node, cx);
     fn lacks_guarded_checkpoint(&self) -> bool = wallet(node);
     fn may_show_provisional(&self, send: &BlockId) -> bool = wallet(node, cx);
     fn may_tell_verdict(&self, send: &BlockId, judgement: Judgement) -> bool = wallet(node, cx);

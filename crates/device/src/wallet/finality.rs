@@ -30,7 +30,9 @@ use crate::{Context, Node, Wallet};
 pub(crate) struct EarlierFinality {
     /// The highest state root that a certified node or the ledger has named in answer to a head query.
     pub certified_root: u64,
-    /// The same from an uncertified node, which is only hearsay.
+    /// What that was when the owner first could sign. A full node may have told any balance by that root before its start.
+    pub first_certified_root: u64,
+    /// The same as `certified_root` from an uncertified node, which is only hearsay.
     pub claimed_root: u64,
     /// The numbers of the owner's last block and of the newest state root that the disk had. The first moves on as her blocks
     /// come back.
@@ -106,6 +108,7 @@ impl EarlierFinality {
     /// The numbers that the old ledger key signed may never count.
     pub fn follow_key_rotation(&mut self) {
         (self.certified_root, self.claimed_root, self.inherited_root, self.guarded_root) = (0, 0, 0, 0);
+        self.first_certified_root = 0;
     }
 }
 
@@ -126,6 +129,14 @@ impl<D: Disk> Wallet<D> {
     pub fn lacks_lost_checkpoints(&self, node: &Node<D>, cx: &Context<D>) -> bool {
         self.account.as_ref().is_some_and(|it| it.earlier_finality.awaits_any_root())
             && self.lacks_earlier_finality(node, cx)
+    }
+
+    /// Whether a full node may say what other accounts have. Nothing need show that its disk is old, so it first hears its peers,
+    /// and counts the checkpoints that they name. A ledger that it meets only later does not stop it.
+    pub fn may_tell_others_balances(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        let Some(Account { owner, earlier_finality, .. }) = &self.account else { return true };
+        let counted = node.lattice_if_full().map_or(0, |lattice| lattice.last_checkpoint().0);
+        owner.has_heard_peers() && (counted >= earlier_finality.first_certified_root || self.is_level(node, cx))
     }
 
     /// Whether it is a full node, and its guard names a checkpoint that it lacks. That proves an old disk without any peer.

@@ -296,6 +296,9 @@ impl<D: Disk> Wallet<D> {
         let earlier = &mut account.earlier_finality;
         if destination.is_trusted() {
             earlier.certified_root = earlier.certified_root.max(confirmation.root);
+            if !account.owner.has_compared() {
+                earlier.first_certified_root = earlier.certified_root;
+            }
             account.owner.hear_certified_head(&*node.role.view(), head, destination == Destination::Ledger);
         } else {
             earlier.claimed_root = earlier.claimed_root.max(confirmation.root);

@@ -16,7 +16,7 @@ impl<D: Disk> Wallet<D> {
         Some(self.owner()?.readiness(&*node.role.view()))
     }
 
-    /// Whether it may say what others have. That is as good as its peers' word in any case.
+    /// Whether a peer that has caught up has answered since the start.
     pub fn has_met_peer(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }

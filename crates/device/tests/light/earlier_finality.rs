@@ -71,6 +71,41 @@ fn an_old_disk_that_the_ledger_has_answered_shows_only_new_payments_as_provision
 }
 
 #[test]
+fn an_old_disk_tells_no_stale_balance_of_another_account_while_a_better_peer_is_linking_up() {
+    let final_balance = |mesh: &Mesh, node: usize| {
+        let lattice = mesh[node].lattice();
+        lattice.final_balance(lattice.enrolled(&mesh.address(STALL)).unwrap())
+    };
+    for are_checkpoints_slow in [false, true] {
+        let mut mesh = Mesh::new("LGlFl");
+        mesh[OWNER].sync().unwrap();
+        let old = mesh.backup(OWNER);
+        let paid = mesh.pay(STALL, NO_DEVICE, 7);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, STALL]);
+        mesh.within(30, |mesh| mesh.is_final(OWNER, &paid));
+        mesh.wait(10);
+        let told = final_balance(&mesh, OWNER);
+        mesh.start_from(OWNER, old);
+        assert_ne!(final_balance(&mesh, OWNER), told);
+        let is_right = |mesh: &mut Mesh| !mesh[OWNER].may_tell_others_balances() || final_balance(mesh, OWNER) == told;
+
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(2, is_right);
+        assert!(mesh[OWNER].has_met_peer());
+        if are_checkpoints_slow {
+            withhold_finality(&mut mesh);
+        }
+        mesh.join(GATEWAY, OWNER);
+        mesh.throughout(30, is_right);
+        assert_eq!(mesh[OWNER].may_tell_others_balances(), !are_checkpoints_slow);
+        mesh.stop_meddling();
+        mesh.cut(GATEWAY, OWNER);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(30, |mesh| mesh[OWNER].may_tell_others_balances() && is_right(mesh));
+    }
+}
+
+#[test]
 fn an_old_disk_waits_for_the_checkpoints_of_an_uncertified_neighbour() {
     let (mut mesh, paid) = go_back_to_before_finality("LGFFl");
     mesh.cut_off(RELAY);

@@ -33,7 +33,8 @@ impl Phone {
         let account = self.handle.with(move |device| {
             let is_owners = address == device.identity().address();
             let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
-            let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
+            let may_answer =
+                if is_known && !is_owners { device.may_tell_others_balances() } else { device.has_compared() };
             // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
             let is_beyond_stand_in = !is_owners && !is_known
                 || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());

@@ -71,6 +71,11 @@ impl Owner {
         self.comparison.has_met_peer()
     }
 
+    /// The same, and nobody who may know better is still to answer: the ledger has, or the others have had their time.
+    pub fn has_heard_peers(&self) -> bool {
+        self.comparison.has_heard_peers()
+    }
+
     /// Whether she has signed a block since the comparison began.
     pub fn has_signed(&self) -> bool {
         self.comparison.has_signed()
