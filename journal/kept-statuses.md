@@ -7,9 +7,9 @@
 | Keep one connection open, and use SQLite's `data_version`. | Every unrelated write would end the statuses, and a restore needs all connections closed. |
 | Count the changes in a table. | A rollback or an old disk uses a number twice, for two different registers. |
 | **Triggers draw a random version at each write to a table that the statuses read.** | Chosen. No writer can forget it, and what is derived inside a transaction serves after its commit. |
-| Judge again only the records that a change touches. | It is the only way to a decision in under a second. It was not tried. |
+| Judge again only the records that a change touches. | It is the only way to a decision in under a second. It was [built later](#deriving-only-what-a-change-touches). |
 
-Only the chosen one was built. A test drops every table that has no triggers, and derives the statuses from the rest.
+At first only the chosen one was built. A test drops every table that has no triggers, and derives the statuses from the rest.
 Damage changes a file with no write. So every check of the register drops the statuses, a round is still paid from fresh ones, and a restore draws a new version.
 
 ## Measured
@@ -25,3 +25,19 @@ The two builds ran one after the other, and did not alternate. Each figure is on
 Each decision took one household off the tally, and the old build gave the same tally from the same books.
 Its other calls here got 503 after 7 to 8 s, since its node could not sign, probably because the notaries had ended with the first run. So those two figures are from the earlier run, at a load of up to 100.
 The node derives the statuses when it starts, so the first page was quick too. What the triggers add to reading a list was not measured.
+
+## Deriving only what a change touches
+That left a decision at 5 to 6 s, and an erasure at 17. We guessed that the cost was reading the 134,000 rows that shared a rough key. That was only 60% of it: judging the 9,548 that are really alike took 2 s more.
+
+| Change, each on top of the last | A decision, three times | An erasure, before the file is rewritten |
+|---|---|---|
+| None | 5.4, 6.2, 6.5 | About 12, calculated from the earlier 17 |
+| An erasure looks up its twins by the rough keys of its details. Only a tombstone whose details the books lack needs the whole register. | The same | 0.16, and 5.8 for the statuses |
+| A new row is compared with up to 16 that share a rough key, and only those that are alike are marked. | 2.1, 2.4, 1.9 | 0.13, and 2.5 |
+| The facts are read again and compared with the last ones. Only the accounts that are linked to a difference are judged. | 0.7, 1.3, 0.9 | 0.7, and 1.6 |
+
+Those are seconds for calls on the books alone, in a dev build, with 400,000 invented households in memory. The load was 60, and for the last row over 200.
+The links are rough keys, heirs, the twins in decisions, and matches with tombstones. Comparing facts needs no log of changes, so a rollback or an old disk cannot mislead it.
+`tests/candidates.rs` compares each step with deriving all. Books that were filled before keep their needless marks, which only cost time.
+
+Rewriting the file of 530 MB took 4.6 to 6.9 s, and 11 s at the higher load. That is now most of an erasure. [The final figures](../docs/performance.md#settlement-and-other-aims) are of a release build.

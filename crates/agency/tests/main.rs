@@ -4,6 +4,7 @@
 mod audit;
 mod backups;
 mod books;
+mod candidates;
 mod cash_out;
 mod compensation;
 mod erasure;

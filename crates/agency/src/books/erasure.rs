@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::households::parse;
 use super::index::{self, COLUMNS, Entry};
 use super::likeness::{Key, Likeness};
-use super::{Books, Details, Error, Result, Status, records, second_households};
+use super::{Books, Details, Error, Result, Status, candidates, records, second_households};
 
 pub(super) const ERASED: Error =
     Error::Refused("erased", "that household's details have been erased: to come back, it enrols with a new key");
@@ -23,6 +23,9 @@ const SHARED_KEY: Error = Error::Refused(
 );
 const AWAITS_BANK: Error =
     Error::Refused("cash-due", "that account has a cash-out that the bank has not paid yet: finish that first");
+
+/// See [`Likeness::rough_keys`].
+type RoughKeys = BTreeSet<(&'static str, String)>;
 
 /// The agency's address, and the key of the hashes and the tombstones.
 #[derive(Clone, Copy)]
@@ -109,11 +112,7 @@ impl Books {
             if batches.iter().any(|tag| unpaid_batches.contains(tag)) {
                 return Err(AWAITS_BANK);
             }
-            // The household may say again what it first told a kiosk, or what the agency has corrected that to.
-            let mut versions =
-                Vec::from_iter(index::records(&self.db, &entry.address)?.into_iter().map(|(it, _)| it.details));
-            versions.push(entry.details.clone());
-            let keys = versions.iter().flat_map(|details| Likeness::of(details).filed_under()).collect();
+            let keys = self.versions(&entry.address)?.iter().flat_map(Likeness::filed_under).collect();
             erasures.push(Erasure {
                 address: *account,
                 erased_at: time,
@@ -126,6 +125,17 @@ impl Books {
         }
         self.apply_erasures(&erasures)?;
         Ok(writing.commit()?)
+    }
+
+    /// A household may say again what it first told a kiosk, or what the agency has corrected that to.
+    fn versions(&self, address: &str) -> Result<Vec<Likeness>> {
+        let records = index::records(&self.db, address)?.into_iter().map(|(record, _)| record);
+        Ok(records.chain(index::entry(&self.db, address)?).map(|it| Likeness::of(&it.details)).collect())
+    }
+
+    /// Whether any household has been erased.
+    pub fn has_erasures(&self) -> Result<bool> {
+        Ok(self.db.prepare_cached("SELECT 1 FROM erasures")?.exists([])?)
     }
 
     pub(super) fn is_erased(&self, address: &str) -> Result<bool> {
@@ -149,6 +159,7 @@ impl Books {
             return Ok(());
         }
         let (statuses, mut by_hash) = (self.statuses()?, BTreeMap::<i64, Vec<String>>::new());
+        let rough_keys = self.rough_keys(&new)?;
         for (address, erasure) in new {
             self.remove_details(erasure)?;
             let exclusion = params![address, erasure.erased_at, statuses.twins_of(&address).join(" ")];
@@ -158,7 +169,7 @@ impl Books {
                 by_hash.entry(*hash).or_default().push(address.clone());
             }
         }
-        self.find_erased_twins(&by_hash)?;
+        self.find_erased_twins(&by_hash, rough_keys)?;
         self.erase_references()?;
         Ok(self.db.execute_batch(include_str!("erase_traces.sql"))?)
     }
@@ -184,23 +195,44 @@ impl Books {
         index::refresh(db, &address)
     }
 
-    /// Reads the whole register, since the hashes of its records are stored nowhere.
-    fn find_erased_twins(&self, by_hash: &BTreeMap<i64, Vec<String>>) -> Result<()> {
+    /// Those of the details that these tombstones were made from. None unless the books have all those details.
+    fn rough_keys(&self, erasures: &BTreeMap<String, &Erasure>) -> Result<Option<RoughKeys>> {
+        let (key, mut rough_keys) = (self.erasure_key()?, RoughKeys::new());
+        for (address, erasure) in erasures {
+            let versions = self.versions(address)?;
+            let known = key.hashes(versions.iter().flat_map(Likeness::filed_under).collect());
+            if !erasure.hashes.iter().all(|hash| known.contains(hash)) {
+                return Ok(None);
+            }
+            rough_keys.extend(versions.iter().flat_map(Likeness::rough_keys));
+        }
+        Ok(Some(rough_keys))
+    }
+
+    /// With no rough keys it reads the whole register, since the hashes of its records are stored nowhere.
+    fn find_erased_twins(&self, by_hash: &BTreeMap<i64, Vec<String>>, rough_keys: Option<RoughKeys>) -> Result<()> {
         let key = self.erasure_key()?;
-        for entry in self.db.prepare(&format!("SELECT {COLUMNS} FROM households"))?.query_map([], Entry::read)? {
-            let entry = entry?;
+        let compare = |entry: Entry| -> Result<()> {
             for hash in key.hashes(Likeness::of(&entry.details).looks_for()) {
                 for erased in by_hash.get(&hash).into_iter().flatten() {
                     self.db.execute("INSERT OR IGNORE INTO erased_twins VALUES (?, ?)", [&entry.address, erased])?;
                 }
             }
+            Ok(())
+        };
+        let Some(rough_keys) = rough_keys else {
+            let mut all = self.db.prepare(&format!("SELECT {COLUMNS} FROM households"))?;
+            return all.query_map([], Entry::read)?.try_for_each(|entry| compare(entry?));
+        };
+        for (column, key) in &rough_keys {
+            candidates::with_rough_key(&self.db, (column, key), -1)?.into_iter().try_for_each(compare)?;
         }
         Ok(())
     }
 
     /// Compares an account that has a new record or a correction with the erased ones. So too for its second households.
     pub(super) fn compare_with_erased(&self, account: &str) -> Result<()> {
-        if !self.db.prepare_cached("SELECT 1 FROM erasures")?.exists([])? {
+        if !self.has_erasures()? {
             return Ok(());
         }
         let key = self.erasure_key()?;

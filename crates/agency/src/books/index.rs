@@ -7,7 +7,7 @@ use kestrel_lattice::debts::MOST_HEIRS;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::likeness::{Likeness, Phrase};
-use super::{Correction, Details, Error, Result, heirs, second_households, spelling};
+use super::{Correction, Details, Error, Result, candidates, heirs, second_households, spelling};
 
 pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone, is_backdated,
     (SELECT account FROM second_households WHERE listed_as = address)";
@@ -226,13 +226,7 @@ fn write(db: &Connection, entry: &Entry) -> Result<()> {
     let likeness = Likeness::of(details);
     let (id_key, phone_key, name_key) = (likeness.id_number.as_deref(), likeness.rough_phone(), likeness.rough_name());
     let mut may_be_doubtful = *is_doubted || *lost_phone || shared_account.is_some();
-    for (column, key) in [("id_key", id_key), ("phone_key", phone_key), ("name_key", Some(&name_key))] {
-        // If several other rows have this key, they are all marked already.
-        let mark = format!(
-            "UPDATE households SET may_be_doubtful = 1 WHERE id = (SELECT id FROM households WHERE {column} = ? LIMIT 1)"
-        );
-        may_be_doubtful |= db.prepare_cached(&mark)?.execute([key])? > 0;
-    }
+    may_be_doubtful |= candidates::mark_twins(db, &likeness)?;
     let mut insert =
         db.prepare_cached("INSERT INTO households VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
     let origin = params![address, kiosk, time, position, is_doubted, is_inherited];

@@ -88,8 +88,17 @@ impl Likeness {
 
     /// Whether they are alike, or at least have one name. That will do for an account and its heir.
     pub fn resembles(&self, other: &Self) -> bool {
+        self.has_name_of(other) || self.finds(other)
+    }
+
+    /// Whether either looks for a key that the other is filed under.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.finds(other) || other.finds(self)
+    }
+
+    fn finds(&self, other: &Self) -> bool {
         let filed_under = other.filed_under();
-        self.has_name_of(other) || self.looks_for().iter().any(|key| filed_under.contains(key))
+        self.looks_for().iter().any(|key| filed_under.contains(key))
     }
 
     pub fn has_name_of(&self, other: &Self) -> bool {
@@ -128,6 +137,16 @@ impl Likeness {
     /// The same for names with their places.
     pub fn rough_name(&self) -> String {
         format!("{} {}", self.name.letters(), self.place.letters())
+    }
+
+    /// Each after its column in the books. Two records that are alike in their details agree in one of them.
+    pub fn rough_keys(&self) -> Vec<(&'static str, String)> {
+        let mut keys = Vec::from_iter(self.id_number.clone().map(|key| ("id_key", key)));
+        keys.extend(self.rough_phone().map(|key| ("phone_key", key.to_owned())));
+        if !self.name.is_blank() {
+            keys.push(("name_key", self.rough_name()));
+        }
+        keys
     }
 
     fn phone_endings(&self) -> impl Iterator<Item = String> {

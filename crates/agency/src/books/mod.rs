@@ -8,7 +8,7 @@
 //! | `spelling`, `likeness`, `candidates` | how two answers are compared |
 //! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
 //! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
-//! | `index`, `statuses`, `status_cache` | what is derived from those: each account's details, and whether it is paid |
+//! | `index`, `statuses`, `status_cache`, `touched` | what is derived from those: each account's details, and whether it is paid |
 //! | `heirs`, `earlier_merges` | whether a closed account and its heir are one household |
 //! | `second_households` | further households that have shown one key |
 //! | `households`, `grants_file` | reading and searching the register, and the file of grants that is made from it |
@@ -52,6 +52,7 @@ mod staff;
 mod status_cache;
 mod statuses;
 mod tombstones;
+mod touched;
 mod uplink;
 
 use std::collections::BTreeSet;

@@ -2,31 +2,35 @@
 //!
 //! Invariant: statuses are used only with the version of the register that they were derived from. Triggers draw a new version at every write
 //! to a table that they depend on. It is random, so a rollback, a restore or an old disk never gives one version to two registers.
+//! For another version, the facts are read again, and only the statuses that the difference [can touch](super::touched) are derived.
 //! Damage changes a file without a write, so a check of the books drops what is kept, and restored books get a new version.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
 use rusqlite::OptionalExtension;
 
-use super::statuses::Statuses;
+use super::statuses::{Facts, Statuses};
 use super::{Books, Error, Result};
 
 type Version = [u8; 16];
-type Derived = Option<(Version, Arc<Statuses>)>;
+
+#[derive(Clone)]
+struct Derived {
+    version: Version,
+    facts: Arc<Facts>,
+    statuses: Arc<Statuses>,
+}
 
 /// The statuses that were last derived. Its clones share them.
 #[derive(Clone, Default)]
-pub struct StatusCache(Arc<Mutex<Derived>>);
+pub struct StatusCache(Arc<Mutex<Option<Derived>>>);
 
 impl StatusCache {
-    fn get(&self, version: Version) -> Option<Arc<Statuses>> {
-        match &*self.0.lock().unwrap_or_else(PoisonError::into_inner) {
-            Some((derived_at, statuses)) if *derived_at == version => Some(statuses.clone()),
-            _ => None,
-        }
+    fn get(&self) -> Option<Derived> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    fn set(&self, derived: Derived) {
+    fn set(&self, derived: Option<Derived>) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = derived;
     }
 }
@@ -41,16 +45,23 @@ impl Books {
         let _reading = if self.db.is_autocommit() { Some(self.one_moment()?) } else { None };
         let mut query = self.db.prepare_cached("SELECT version FROM register_version")?;
         let version = query.query_row([], |row| row.get(0)).optional()?.ok_or(Error::Damaged)?;
-        if let Some(statuses) = self.own_statuses.get(version) {
-            return Ok(statuses);
+        if let Some(own) = self.own_statuses.get().filter(|own| own.version == version) {
+            return Ok(own.statuses);
         }
-        let statuses = match self.shared_statuses.get(version) {
-            Some(statuses) => statuses,
-            None => Arc::new(Statuses::derive(&self.facts()?)),
+        let derived = match self.shared_statuses.get() {
+            Some(shared) if shared.version == version => shared,
+            before => {
+                let facts = self.facts()?;
+                let statuses = match before {
+                    Some(before) => before.statuses.updated(&before.facts, &facts),
+                    None => Statuses::derive(&facts),
+                };
+                Derived { version, facts: Arc::new(facts), statuses: Arc::new(statuses) }
+            }
         };
-        self.shared_statuses.set(Some((version, statuses.clone())));
-        self.own_statuses.set(Some((version, statuses.clone())));
-        Ok(statuses)
+        self.shared_statuses.set(Some(derived.clone()));
+        self.own_statuses.set(Some(derived.clone()));
+        Ok(derived.statuses)
     }
 
     pub(super) fn forget_statuses(&self) {

@@ -31,6 +31,7 @@ pub(super) struct Facts {
     pub erased_twins: BTreeMap<String, Vec<String>>,
 }
 
+#[derive(Clone, PartialEq)]
 pub(super) struct Decision {
     pub is_paid: bool,
     /// The accounts that its account was known to look like. One that reverses an exclusion names its own account too.
@@ -40,7 +41,7 @@ pub(super) struct Decision {
 }
 
 /// The outcome for each account in [`Facts::entries`]. All others are in order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Statuses {
     accounts: BTreeMap<String, (Entry, Verdict)>,
     /// By paid account, the unpaid ones that may be the same household.
@@ -112,6 +113,20 @@ impl Statuses {
             }
         }
         outcome
+    }
+
+    /// These, with all that concerns some accounts taken from `part`.
+    pub fn with_replaced(&self, accounts: &BTreeSet<&str>, part: Self) -> Self {
+        let mut whole = self.clone();
+        for &account in accounts {
+            whole.accounts.remove(account);
+            whole.duplicates.remove(account);
+            whole.held_back.remove(account);
+        }
+        whole.accounts.extend(part.accounts);
+        whole.duplicates.extend(part.duplicates);
+        whole.held_back.extend(part.held_back);
+        whole
     }
 
     pub fn of(&self, address: &str) -> Status {
