@@ -178,8 +178,6 @@ class Trial:
                 work.result()
         self.agree()
         self.search_disks("after the faults")
-        # Only a kiosk's list shows its old disk, and an agency that has just started fetches none for ten minutes.
-        done(self.office, "POST enrolments/fetch", {})
         for kiosk in KIOSKS:
             if (self.office.dir / f"old-{kiosk}").exists():
                 self.go_back(kiosk)

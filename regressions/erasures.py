@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A household's details are erased, at the agency and at its kiosk."""
 
+import contextlib
+import shutil
 import sqlite3
 from pathlib import Path
 
@@ -89,6 +91,40 @@ def kiosk_with_no_link_keeps_an_erased_record(binary: Path, trigger: bool) -> tu
         office.kill("agency", "kiosk")
         left = traces(office, "agency", SECRETS) + traces(office, "kiosk", [record])
         return (waiting, left) == (0, []), f"{waiting} kiosks have yet to confirm, and the disks have {left}"
+
+
+@case
+def kiosk_on_old_books_keeps_an_erased_record(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The kiosk has confirmed an erasure. The agency restarts, and with the trigger the kiosk has its books from before.
+    Nobody asks for the lists."""
+    with Programme(binary) as office:
+        address, record = register(office, "Zzyzx", **DETAILS), record_at_kiosk(office)
+        known_at_agency(office, "Zzyzx")
+        carry_list(office)
+        old = office.dir / "old-books"
+        office.stop("kiosk")
+        old.mkdir()
+        for file in (office.dir / "kiosk").glob("office.sqlite*"):
+            shutil.copy(file, old)
+        office.start("kiosk", uplink=True)
+        office.ok("erase", address, "--yes", "--data", "agency")
+        need(lambda: done(office, "GET kiosks") and not unconfirmed(office), "confirmation")
+        office.kill("agency", "kiosk")
+        if trigger:
+            for file in (office.dir / "kiosk").glob("office.sqlite*"):
+                file.unlink()
+            shutil.copytree(old, office.dir / "kiosk", dirs_exist_ok=True)
+        office.start("agency", uplink=True)
+        office.start("kiosk", uplink=True)
+
+        def is_kept() -> bool:
+            with contextlib.closing(sqlite3.connect(office.dir / "kiosk/office.sqlite", timeout=60)) as books:
+                return bool(books.execute("SELECT 1 FROM enrolments WHERE sealed = ?", [record]).fetchall())
+
+        seen = poll(lambda: (is_kept(), unconfirmed(office)), (False, 0).__eq__, 150)
+        office.kill("agency", "kiosk")
+        left = traces(office, "kiosk", [record])
+        return (seen, left) == ((False, 0), []), f"the record is kept, and kiosks have yet to confirm: {seen}"
 
 
 @case

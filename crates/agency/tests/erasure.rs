@@ -185,6 +185,22 @@ fn a_kiosk_is_told_until_its_list_shows_the_tombstone_and_again_after_an_old_dis
 }
 
 #[test]
+fn a_kiosk_on_old_books_counts_as_unconfirmed_before_its_list_is_read() {
+    for is_old in [true, false] {
+        let offices = enrolled();
+        let old_disk = fs::read(offices.desk_file()).unwrap();
+        erase(&offices, 1).unwrap();
+        tell_kiosk(&offices);
+        offices.fetch();
+        if is_old {
+            fs::write(offices.desk_file(), old_disk).unwrap();
+        }
+        offices.books().note_old_books(&offices.open(&offices.next_page())).unwrap();
+        assert_eq!(waits_for_kiosk(&offices), is_old);
+    }
+}
+
+#[test]
 fn a_kiosks_list_brings_the_erasure_back_to_an_agency_that_has_lost_it() {
     for has_backup in [true, false] {
         let mut offices = enrolled();

@@ -150,6 +150,17 @@ impl Books {
         Ok((Cursor { id, hash }, ListPosition { position, time }))
     }
 
+    /// At the agency. A kiosk that lacks the last record which was read from it has gone back to old books, and those may have the
+    /// details of any household that it had erased. So it must confirm all its erasures again.
+    pub fn note_old_books(&self, answer: &KioskAnswer) -> Result<()> {
+        if answer.start == Cursor::default() && self.cursor(&answer.list.kiosk)? != Cursor::default() {
+            let its_erasures = "INSERT OR IGNORE INTO unerased_at_kiosks
+                                SELECT kiosk, address FROM erasures CROSS JOIN records USING (address) WHERE kiosk = ?";
+            self.db.execute(its_erasures, [answer.list.kiosk.to_string()])?;
+        }
+        Ok(())
+    }
+
     /// At a kiosk, the page for a query. The records up to its cursor count as sent.
     pub fn page(&self, query: &KioskQuery) -> Result<Page> {
         let at_cursor = "SELECT CAST(sealed AS BLOB) FROM enrolments WHERE id = ? AND sealed IS NOT NULL";

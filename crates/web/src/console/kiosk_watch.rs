@@ -20,12 +20,14 @@ use super::{Console, aside, now};
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A round of sixty kiosks takes about 50 KB of the agency's uplink.
 const ASK_EVERY: Duration = Duration::from_secs(60);
-/// The same while somebody is looking at the list of kiosks.
+/// The same while somebody is looking at the list of kiosks. A kiosk that has not answered is always asked so often, since it may come
+/// back on old books.
 const ASK_WHILE_SHOWN: Duration = Duration::from_secs(10);
 /// A kiosk is silent once a query has had no answer for so long.
 const SILENT_AFTER: Duration = Duration::from_secs(30);
 /// After a start no list is fetched for so long, unless a person asks. Whoever has lost the books can restore a backup first,
-/// and read the older lists on her sticks, whose records would otherwise rank behind the newer ones.
+/// and read the older lists on her sticks, whose records would otherwise rank behind the newer ones. Books that have an erasure are
+/// not lost, and do not wait, since only a list shows whether a kiosk has the details again.
 const FIRST_FETCH_AFTER: Duration = Duration::from_secs(600);
 const PAGES_AT_ONCE: usize = 3;
 /// A page that has not come by then is given up, until the kiosk is heard again.
@@ -57,6 +59,7 @@ struct State {
     contacts: BTreeMap<String, Contact>,
     exchanges: BTreeMap<Address, Exchange>,
     last_round: Option<Instant>,
+    last_repeat: Instant,
     is_shown: bool,
     fetches_from: Instant,
 }
@@ -90,8 +93,9 @@ impl KioskWatch {
         let contacts = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let mut contacts: BTreeMap<String, Contact> = contacts.unwrap_or_default();
         contacts.values_mut().for_each(|contact| contact.in_touch = false);
-        let fetches_from = Instant::now() + FIRST_FETCH_AFTER;
-        let state = State { contacts, exchanges: BTreeMap::new(), last_round: None, is_shown: false, fetches_from };
+        let (last_repeat, exchanges) = (Instant::now(), BTreeMap::new());
+        let fetches_from = last_repeat + FIRST_FETCH_AFTER;
+        let state = State { contacts, exchanges, last_round: None, last_repeat, is_shown: false, fetches_from };
         Self { file, state: Mutex::new(state) }
     }
 
@@ -119,21 +123,22 @@ impl State {
         self.last_round.is_none_or(|last| now >= last + period)
     }
 
-    /// A query that is still open keeps its challenge, so that an answer on a slow link counts.
     fn begin_round(&mut self, kiosks: BTreeSet<Address>, now: Instant) -> Vec<(Address, OpenQuery)> {
         (self.last_round, self.is_shown) = (Some(now), false);
         for (kiosk, _) in self.exchanges.extract_if(.., |kiosk, _| !kiosks.contains(kiosk)) {
             self.contacts.entry(kiosk.to_string()).and_modify(|contact| contact.in_touch = false);
         }
-        let mut queries = Vec::new();
         for kiosk in kiosks {
-            let exchange = self.exchanges.entry(kiosk).or_default();
-            let open = exchange.open.get_or_insert_with(|| OpenQuery::new(Errand::Health, now));
-            if open.errand == Errand::Health {
-                queries.push((kiosk, *open));
-            }
+            self.exchanges.entry(kiosk).or_default().open.get_or_insert_with(|| OpenQuery::new(Errand::Health, now));
         }
-        queries
+        self.open_health_queries(now)
+    }
+
+    /// A query that is still open keeps its challenge, so that an answer on a slow link counts.
+    fn open_health_queries(&mut self, now: Instant) -> Vec<(Address, OpenQuery)> {
+        self.last_repeat = now;
+        let open = self.exchanges.iter().filter_map(|(kiosk, exchange)| Some((*kiosk, exchange.open?)));
+        open.filter(|(_, open)| open.errand == Errand::Health).collect()
     }
 
     fn note_silence(&mut self, now: Instant) {
@@ -197,19 +202,20 @@ pub(super) async fn run(console: Arc<Console>) {
             _ = hear(&console, answer).await;
         }
         let (watch, now) = (&console.kiosk_watch, Instant::now());
-        let mut queries = Vec::new();
+        // Pages go first, or rounds that somebody asks for again and again would leave them no turn.
+        let mut queries = if has_uplink { watch.lock().begin_pages(now) } else { Vec::new() };
         if has_uplink && watch.lock().is_round_due(now) {
             let kiosks = open_kiosks(&console).await.unwrap_or_default();
-            queries = watch.lock().begin_round(kiosks, now);
+            queries.extend(watch.lock().begin_round(kiosks, now));
             let (file, contacts) = (watch.file.clone(), watch.lock().contacts.clone());
             if !contacts.is_empty() {
                 _ = aside(move || files::replace(&file, 0o644, &serde_json::to_vec(&contacts).unwrap_or_default()))
                     .await;
             }
+        } else if has_uplink && now >= watch.lock().last_repeat + ASK_WHILE_SHOWN {
+            queries.extend(watch.lock().open_health_queries(now));
         }
-        if has_uplink {
-            queries.extend(watch.lock().begin_pages(now));
-        } else {
+        if !has_uplink {
             watch.lock().contacts.values_mut().for_each(|contact| contact.in_touch = false);
             watch.lock().last_round = None;
         }
@@ -258,7 +264,15 @@ async fn hear(console: &Arc<Console>, dispatch: Dispatch) -> Result<(), Problem>
     let answer = aside(move || KioskAnswer::open(&office.network, &office.identity.key, &dispatch.bytes));
     let answer = answer.await?.map_err(super::books::problem)?;
     let Some(errand) = console.kiosk_watch.lock().hear(&answer) else { return Ok(()) };
-    let (kiosk, left) = (answer.list.kiosk, answer.left);
+    let (kiosk, left, office) = (answer.list.kiosk, answer.left, console.office.clone());
+    let noted = aside(move || {
+        let has_erasures = office.if_readable(|books| books.note_old_books(&answer).and(books.has_erasures()));
+        (answer, has_erasures == Some(true))
+    });
+    let (answer, has_erasures) = noted.await?;
+    if has_erasures {
+        console.kiosk_watch.lock().fetches_from = Instant::now();
+    }
     if answer.has_page() {
         if !import_page(console, answer).await? {
             return Ok(());
