@@ -89,6 +89,7 @@ These twelve decisions shape everything else.
 | | [kiosks-by-the-uplink](kiosks-by-the-uplink.md) | The agency asks each kiosk for its health and the next page of its list, and the ledger relays one answer. |
 | | [erasure](erasure.md) | An erased household leaves keyed hashes in a tombstone, which its kiosk keeps too. |
 | | [kept-statuses](kept-statuses.md) | The register's statuses are kept between calls, under a random version that triggers renew. |
+| | [late-answers](late-answers.md) | A kiosk on old books confirms its erasures again, and a node that has just started hears its peers before it tells any balance. |
 | | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
 | | [one-transport](one-transport.md) | Two designs of a table of open asks lost to routes under overload, and were removed. |
 | | [parts-of-a-device](parts-of-a-device.md) | A device owns a wallet and a node, lends the one to the other, and asks two pure functions what its owner may do. |

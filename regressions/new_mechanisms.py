@@ -235,7 +235,9 @@ def boat_file_that_could_not_be_read_changes_a_digest(binary: Path, trigger: boo
         ran = office.run("boat", "stick", "--data", "agency")
         has_changed = digest(office, "agency") != before
         is_told = "1 new blocks" in ran.stdout + ran.stderr
-        return has_changed == is_told, f"the digest has changed: {has_changed}. It says: {ran.stdout}{ran.stderr}"
+        is_list_told = ("households were left out" in ran.stderr, ran.returncode) == (trigger, int(trigger))
+        is_well = has_changed == is_told and is_list_told
+        return is_well, f"the digest has changed: {has_changed}. It says: {ran.stdout}{ran.stderr}"
 
 
 if __name__ == "__main__":

@@ -136,14 +136,24 @@ def mistyped_due_day_locks_a_round_away(binary: Path, trigger: bool) -> tuple[bo
 
 @case
 def hundreds_of_rows_paid_ahead_hide_a_later_grant(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """Her phone is off while a round pays her a cent ahead in each of 600 rows, or with no trigger 12.
-    May's round then pays her 50.00 in twenty rows."""
+    """Her phone is off while a round pays her a cent ahead in each of 12 rows. With the trigger, rounds of 600 and 17
+    rows are tried, and eight programmes then each pay her the 16 that are allowed. May's round then pays her 50.00 in
+    twenty rows."""
     with Programme(binary) as office:
-        address, rows = register(office, "amina"), 600 if trigger else 12
-        file = "address,cents,reference\n" + "".join(f"{address},1,{row}\n" for row in range(rows))
-        need(lambda: office.grants(file, "June", "--pay", "--due-on", JUNE).returncode == 0, "round")
-        file = "address,cents,reference\n" + "".join(f"{address},250,{row}\n" for row in range(20))
-        need(lambda: office.grants(file, "May", "--pay").returncode == 0, "round")
+        address = register(office, "amina")
+
+        def rows_of(count: int, cents: int) -> str:
+            return "address,cents,reference\n" + "".join(f"{address},{cents},{row}\n" for row in range(count))
+
+        need(lambda: office.grants(rows_of(1, 1), "June").returncode == 0, "her account")
+        for count in (600, 17) * trigger:
+            ran = office.grants(rows_of(count, 1), "June", "--pay", "--due-on", JUNE)
+            if ran.returncode == 0 or "at most 16 rows" not in ran.stdout + ran.stderr:
+                return False, f"a round of {count} rows ahead says: {ran.stdout[-200:]}{ran.stderr[-200:]}"
+        for cents in range(1, 9 if trigger else 2):
+            file, terms = rows_of(16 if trigger else 12, cents), (f"June {cents}", "--pay", "--due-on", JUNE)
+            need(lambda: office.grants(file, *terms).returncode == 0, "round")  # noqa: B023
+        need(lambda: office.grants(rows_of(20, 250), "May", "--pay").returncode == 0, "round")
         need(lambda: office.get("agency", "status").get("provisional") == 0, "finality")
         office.start("amina", "--light", near="kiosk")
         need(lambda: money(office, "amina")[1], "grants")

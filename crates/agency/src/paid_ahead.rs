@@ -6,6 +6,12 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
 
+/// So many programmes may be paid ahead at once, and each may pay one account so many grants. A light wallet keeps 256 unclaimed sends,
+/// so those take at most half of that room, and hide no later grant.
+pub const MOST_PROGRAMMES: usize = 8;
+/// See [`MOST_PROGRAMMES`].
+pub const MOST_AHEAD: usize = 16;
+
 /// A send whose day has not come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct NotDue {

@@ -13,7 +13,7 @@ use kestrel_phone::boat::{Error, LARGEST_FILE};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::client::api::{Api, code, when_ready};
+use crate::client::api::{Api, code};
 use crate::spinner;
 
 const EXTENSION: &str = "kestrel-boat";
@@ -21,8 +21,6 @@ const EXTENSION: &str = "kestrel-boat";
 const WRITTEN: &str = "boat-written";
 const LONGEST: Duration = Duration::from_secs(6 * 3600);
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
-/// The agency's node takes a list of households only once it has compared its blocks with a peer's.
-const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,7 +57,7 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
     // Without this line the file is only kept a second time.
     _ = note_written(&own, data);
     println!("Wrote {}, of {size} bytes.", own.display());
-    ensure!(refused == 0, "{refused} of the {} files in {} could not be read", files.len(), folder.display());
+    ensure!(refused == 0, "{refused} of the {} files in {} could not be read whole", files.len(), folder.display());
     Ok(())
 }
 
@@ -101,13 +99,11 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
 
 fn read(api: &Api, path: &Path) -> Result<Value> {
     ensure!(fs::metadata(path)?.len() <= LARGEST_FILE, Error::TooLarge);
-    when_ready(WAIT_UNTIL_READY, "waiting for the node to catch up", || {
-        let request = api.request(Method::POST, "boat/read").timeout(LONGEST).body(File::open(path)?);
-        with_progress(api, "reading a file", || api.send(request))
-    })
+    let request = api.request(Method::POST, "boat/read").timeout(LONGEST).body(File::open(path)?);
+    with_progress(api, "reading a file", || api.send(request))
 }
 
-/// Says how the reading of a file has ended. Returns 1 if it was refused.
+/// Says how the reading of a file has ended. Returns 1 if it was refused, or its households were.
 fn report(path: &Path, outcome: Result<Value>) -> usize {
     let path = path.display();
     let news = match outcome {
@@ -133,6 +129,11 @@ fn report(path: &Path, outcome: Result<Value>) -> usize {
         println!(
             "  Households: {added} new, {doubtful} to decide about, {known} known, {damaged} damaged at the kiosk."
         );
+    } else if news["list_left_out"] == true {
+        eprintln!(
+            "  Its households were left out, since this node has yet to compare its blocks with a peer's. Read it again then."
+        );
+        return 1;
     } else if news["has_list"] == true {
         println!("  Its list of households is only for the agency, so read it there too.");
     }

@@ -14,7 +14,7 @@ use kestrel_store::Folder;
 use crate::{Handle, Stopped};
 
 const PAUSE: Duration = Duration::from_millis(100);
-/// A large merge gets so many pauses to end.
+/// A large merge gets so many pauses to end, and so do the single checkpoints that follow its roll-ups.
 const PAUSES_FOR_MERGE: u32 = 300;
 /// The state root of a checkpoint that has just come gets so many. Light wallets see nothing as final without it.
 const PAUSES_FOR_ROOT: u32 = 30;
@@ -81,11 +81,11 @@ fn take_turn<T: Send + 'static>(
 fn once_free<T>(mut attempt: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
     for _ in 0..PAUSES_FOR_MERGE {
         match attempt() {
-            Err(Failure::Refused(Error::Busy)) => std::thread::sleep(PAUSE),
+            Err(Failure::Refused(Error::Busy | Error::LacksCheckpoints)) => std::thread::sleep(PAUSE),
             result => return result,
         }
     }
-    Err(Error::Busy.into())
+    attempt()
 }
 
 fn await_root(handle: &Handle) -> Result<(), Stopped> {

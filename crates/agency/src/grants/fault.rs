@@ -3,6 +3,8 @@
 use kestrel_lattice::Verdict;
 use kestrel_wallet::succession::Stop;
 
+use crate::paid_ahead::MOST_AHEAD;
+
 /// Why a row is not paid.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -124,6 +126,9 @@ pub enum Fault {
     /// Its reference is a short grant, and it would pay more than that lacks, or somebody else.
     #[error("that grant was to another account, lacks less than this, or is not final yet")]
     NotLacking,
+    /// The programme would pay its payee ahead in more than [`MOST_AHEAD`] grants.
+    #[error("a programme can pay one account ahead in at most {MOST_AHEAD} rows: join that account's rows into fewer")]
+    TooManyAhead,
 }
 
 impl Fault {
@@ -170,6 +175,7 @@ impl Fault {
             Self::Unfunded => "unfunded",
             Self::SendArrived => "send-arrived",
             Self::NotLacking => "not-lacking",
+            Self::TooManyAhead => "too-many-ahead",
         }
     }
 }

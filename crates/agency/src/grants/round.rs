@@ -16,6 +16,7 @@ use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
 
 use super::{Concern, Fault, Grant, KioskPayments, Median, Name, Repeated, for_sends};
+use crate::paid_ahead::MOST_AHEAD;
 
 /// A spreadsheet keeps so many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
@@ -127,6 +128,11 @@ impl Round {
                     None => due.push(row),
                 },
             }
+        }
+        let paid_ahead = payments.values().filter(|payment| payment.due > Some(self.minute)).count();
+        if self.due.is_some() && paid_ahead + due.len() > MOST_AHEAD {
+            outcomes.extend(due.into_iter().map(|row| (row, Outcome::Fault(Fault::TooManyAhead))));
+            return outcomes;
         }
         let approved = (payments.len() + due.len()) as u32 | if self.is_screened { SCREENED } else { 0 };
         for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {

@@ -49,7 +49,7 @@ fn a_node_that_is_cut_off_and_killed_in_a_gap_keeps_its_verdicts_and_passes_them
     mesh.restart(FAR);
     assert!(agrees(&mesh, FAR));
     let for_a_stranger = mesh.phones[FAR].begin_boat_file(&[boat::Position::default()], Vec::new());
-    assert!(matches!(for_a_stranger, Err(boat::Error::Busy)));
+    assert!(matches!(for_a_stranger, Err(boat::Error::LacksCheckpoints)));
     mesh.join(FAR, NEIGHBOUR, SLOW);
     mesh.until(|mesh| agrees(mesh, NEIGHBOUR));
     let (said, due) = plain::said_and_due(mesh.phones[NEIGHBOUR].lattice());

@@ -9,7 +9,7 @@ import { attempt, card, explain, field, person, save, state, table, today } from
 /** @typedef {{address: string, name: ?string, checkpoint: number, read_at: number}} Writer */
 /** @typedef {{percent: number, largest: number, writers: Writer[]}} Status */
 /** @typedef {{added: number, doubtful: number, known: number, damaged: number}} Imported */
-/** @typedef {{blocks: number, checkpoints: number, has_more: boolean, has_list: boolean, households: ?Imported, erased: number}} News */
+/** @typedef {{blocks: number, checkpoints: number, has_more: boolean, has_list: boolean, households: ?Imported, list_left_out: boolean, erased: number}} News */
 
 const PROGRESS_MS = 500;
 
@@ -74,14 +74,15 @@ function readCard() {
  * @param {string} file
  * @param {News} news
  */
-function newsOf(file, { blocks, checkpoints, has_more: hasMore, has_list: hasList, households, erased }) {
+function newsOf(file, { blocks, checkpoints, has_more: hasMore, has_list: hasList, households, list_left_out: isListLeftOut, erased }) {
   return [
     blocks + checkpoints > 0 ? note("good", "yes", t("boat-news", { file, blocks: count(blocks), checkpoints: count(checkpoints) })) : note("plain", "yes", t("boat-no-news", { file })),
     hasMore && note("care", "warning", t("boat-more")),
     households && note(households.doubtful ? "care" : "good", "yes", t("imported", { ...households, file: t("tab-households") })),
     households && households.damaged > 0 && note("care", "warning", t("imported-damaged", { damaged: households.damaged })),
     erased > 0 && note("good", "yes", t("boat-erased", { count: count(erased) })),
-    hasList && !households && note("care", "sending", t("boat-list-for-agency")),
+    isListLeftOut && note("bad", "warning", t("boat-list-left-out")),
+    hasList && !households && !isListLeftOut && note("care", "sending", t("boat-list-for-agency")),
   ];
 }
 

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -26,6 +27,9 @@ use super::{Console, Role, aside, households, now, refuse};
 
 /// In the data folder. If it is lost, each node's next file restores its entry.
 const WRITERS_FILE: &str = "boat-writers";
+/// The agency's node takes a list only once it has compared its blocks with a peer's. After a start that normally takes six seconds.
+const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The file that is being written or read, and the nodes whose files have been read.
 pub(super) struct Boat {
@@ -84,6 +88,9 @@ pub(super) struct BoatNews {
     has_list: bool,
     /// On the agency's node, what that list has added to the register.
     households: Option<Imported>,
+    /// Whether the agency's node has left that list out, since it has yet to compare its blocks with a peer's. The rest of the file
+    /// is in. Read it again later.
+    list_left_out: bool,
     /// On a kiosk, how many of its records the agency has had erased.
     erased: usize,
 }
@@ -161,7 +168,7 @@ pub(super) async fn status(State(console): State<Arc<Console>>) -> Result<Json<B
 #[utoipa::path(post, path = "/v1/boat/write", operation_id = "write_boat_file", responses(
     (status = 200, description = "For `POST /v1/boat/read` on another node", body = Vec<u8>, content_type = "application/octet-stream"),
     (status = 403, description = "This is the ledger"),
-    (status = 409, description = "Another file or a large merge is under way"),
+    (status = 409, description = "Another file or a large merge is under way, or this node lacks checkpoints that the file needs"),
     (status = 422, description = "No file of one of those readers has been read here"),
     (status = 507, description = "The disk is full"),
 ))]
@@ -213,12 +220,11 @@ async fn positions(console: &Arc<Console>, readers: &[String]) -> Result<Vec<Pos
 #[utoipa::path(post, path = "/v1/boat/read", operation_id = "read_boat_file",
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses(
-        (status = 200, description = "All of it is in, and durable", body = BoatNews),
+        (status = 200, description = "All of it is in, and durable, unless `list_left_out` is set", body = BoatNews),
         (status = 403, description = "This is the ledger"),
         (status = 409, description = "Another file or a large merge is under way"),
         (status = 413, description = "It has over 1 GiB"),
         (status = 422, description = "It is refused: see `code`"),
-        (status = 503, description = "Its blocks are in, but the agency's node cannot take its list until it has caught up"),
         (status = 507, description = "The disk is full"),
     ),
 )]
@@ -237,7 +243,7 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         })
     });
     let (writer, boat::Summary { blocks, checkpoints, has_more, households: list }) = read.await??;
-    let (mut has_list, mut households, mut erased) = (false, None, 0);
+    let (mut has_list, mut households, mut list_left_out, mut erased) = (false, None, false, 0);
     match list {
         Some(order) if Books::is_erasure_order(&order) && console.role == Role::Registrar => {
             let obeyed = aside(move || console.office.obey_erasure_order(&order));
@@ -246,12 +252,28 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         Some(list) if !Books::is_erasure_order(&list) => {
             has_list = writer != own;
             if console.role == Role::Agency {
-                households = Some(households::import(State(console), list.into()).await?.0);
+                if becomes_up_to_date(&console).await? {
+                    households = Some(households::import(State(console), list.into()).await?.0);
+                } else {
+                    list_left_out = true;
+                }
             }
         }
         _ => {}
     }
-    Ok(Json(BoatNews { writer: writer.to_string(), blocks, checkpoints, has_more, has_list, households, erased }))
+    let writer = writer.to_string();
+    Ok(Json(BoatNews { writer, blocks, checkpoints, has_more, has_list, households, list_left_out, erased }))
+}
+
+async fn becomes_up_to_date(console: &Console) -> Result<bool, Problem> {
+    let began = Instant::now();
+    while console.handle.with(|device| super::is_up_to_date(device)).await?.is_err() {
+        if began.elapsed() > WAIT_UNTIL_READY {
+            return Ok(false);
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    Ok(true)
 }
 
 fn problem(failure: impl Into<Failure>) -> Problem {
@@ -270,6 +292,7 @@ fn problem(failure: impl Into<Failure>) -> Problem {
         Error::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "boat-too-large"),
         Error::WrongRole => (StatusCode::FORBIDDEN, "boat-wrong-role"),
         Error::Busy => (StatusCode::CONFLICT, "boat-busy"),
+        Error::LacksCheckpoints => (StatusCode::CONFLICT, "boat-lacks-checkpoints"),
         Error::NoRoom => (StatusCode::INSUFFICIENT_STORAGE, "boat-no-room"),
         Error::Io(_) => (StatusCode::INSUFFICIENT_STORAGE, "boat-disk"),
     };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use kestrel_agency::grants::Name;
-use kestrel_agency::paid_ahead::{NotDue, day_of};
+use kestrel_agency::paid_ahead::{MOST_PROGRAMMES, NotDue, day_of};
 use kestrel_lattice::Address;
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
@@ -19,8 +19,6 @@ use super::{Console, has_ever_caught_up, refuse};
 
 /// A mistyped year would lock the money away.
 const FURTHEST_MINUTES: u32 = 366 * 24 * 60;
-/// Each is an item in its payees' leaves until it is claimed, and a light wallet is shown only so many of those at a time.
-const MOST_PROGRAMMES: usize = 8;
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct PaidAhead {

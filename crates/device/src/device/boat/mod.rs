@@ -66,6 +66,12 @@ pub enum Error {
     /// The job permit is taken, or the ledger's key changed meanwhile.
     #[error("this node is busy with a large merge: try again when that has ended")]
     Busy,
+    /// It counts some of the checkpoints that the readers lack only by a roll-up.
+    #[error(
+        "this node has caught up by a roll-up, and still lacks single checkpoints that the file needs: link it to a \
+         gateway until they have come, or write the file there"
+    )]
+    LacksCheckpoints,
     /// Part of the file may have gone in.
     #[error("this node's disk is full: make room, and try again")]
     NoRoom,

@@ -46,7 +46,7 @@ impl<D: Disk> Device<D> {
         let base = shared.chain(undisputed).fold(lattice.last_checkpoint().0, u64::min);
         // A file has single checkpoints, since its reader may have nobody to ask for them.
         if !lattice.counts_singly(&(base + 1..=lattice.last_checkpoint().0)) {
-            return Err(Error::Busy);
+            return Err(Error::LacksCheckpoints);
         }
         let header = Header {
             network: lattice.network().name(),

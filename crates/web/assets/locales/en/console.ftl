@@ -214,6 +214,7 @@ fault-rejected = Its payment was rejected: the agency’s key has signed on two 
 fault-unfunded = It was paid from money that the agency had received and that was then rejected.
 fault-void-voucher = It became known only after its kiosk was closed or had used up its quota. Enrol its owner again, with a new key.
 fault-not-lacking = That grant was to another account, lacks less than this, or is not final yet.
+fault-too-many-ahead = A programme can pay one account ahead in at most 16 rows. Join that account’s rows into fewer.
 fault-send-arrived = That payment has arrived, so anything that it lacks is its payer’s debt.
 problem-list-of-losses = A list of losses or forfeits cannot be paid as grants. Use the Compensation page.
 more-faults = There are more. “kestrel grants” lists them all.
@@ -614,6 +615,7 @@ boat-news = { $file } is read. New blocks: { $blocks }. New checkpoints: { $chec
 boat-no-news = { $file } has no new payment. It has been read before, or a later file has.
 boat-more = Its writer had more than fits a file. Send it a file from here, and read the answer.
 boat-list-for-agency = Its list of households is only for the agency, so read it there too.
+boat-list-left-out = Its households were left out, since this node has yet to compare its blocks with another’s. Read the file again once it has.
 boat-write-title = Save a file for the boat
 boat-write-means = It has every payment that is not settled yet, and a kiosk’s list of households. If it is lost, the next file has it all again.
 boat-write-means-agency = It has all that the nodes below lacked when they wrote their last files. Pay the round first, and wait until it is final.
@@ -632,6 +634,7 @@ problem-boat-forged = That file is whole, but a signature or a part of it is fal
 problem-boat-gap = That file starts after checkpoint { $number }, which this node lacks. Send its writer a file from here, and read the answer.
 problem-boat-replaced-key = That file rests on a ledger key that has been replaced. Send its writer a file from here.
 problem-boat-busy = This node is busy with another file or a large merge. Try again when that has ended.
+problem-boat-lacks-checkpoints = This node still lacks older checkpoints that the file needs. Link it to a gateway until they have come, or save the file there.
 problem-boat-no-room = This node’s disk is full. Make room, and try again.
 
 ## Reports and backups

@@ -214,6 +214,7 @@ fault-rejected = Son paiement a été rejeté : la clé de l’agence a signé 
 fault-unfunded = Elle a été payée avec de l’argent reçu par l’agence, puis rejeté.
 fault-void-voucher = Il n’a été connu qu’après la fermeture de son kiosque ou l’épuisement de son quota. Réinscrivez son titulaire avec une nouvelle clé.
 fault-not-lacking = Cette aide allait à un autre compte, il lui manque moins que ce montant, ou elle n’est pas encore définitive.
+fault-too-many-ahead = Un programme ne peut payer un compte d’avance qu’en 16 lignes au plus. Regroupez les lignes de ce compte.
 fault-send-arrived = Ce paiement est arrivé : ce qui lui manque est donc une dette de son payeur.
 problem-list-of-losses = Une liste de pertes ou de retenues ne se paie pas comme des aides. Utilisez la page Indemnisation.
 more-faults = Il y en a d’autres. « kestrel grants » les liste toutes.
@@ -614,6 +615,7 @@ boat-news = { $file } est lu. Nouveaux blocs : { $blocks }. Nouveaux points de c
 boat-no-news = { $file } ne contient aucun nouveau paiement. Il a déjà été lu, ou un fichier plus récent l’a été.
 boat-more = Son auteur en avait plus qu’un fichier n’en contient. Envoyez-lui un fichier d’ici, puis lisez sa réponse.
 boat-list-for-agency = Sa liste des ménages est réservée à l’agence : lisez-le aussi là-bas.
+boat-list-left-out = Ses ménages n’ont pas été pris, car ce nœud n’a pas encore comparé ses blocs avec ceux d’un autre. Relisez le fichier ensuite.
 boat-write-title = Enregistrer un fichier pour le bateau
 boat-write-means = Il contient tous les paiements pas encore réglés et, pour un kiosque, sa liste des ménages. S’il se perd, le suivant contient tout à nouveau.
 boat-write-means-agency = Il contient tout ce qui manquait aux nœuds ci-dessous quand ils ont écrit leur dernier fichier. Versez d’abord les aides, et attendez qu’elles soient définitives.
@@ -632,6 +634,7 @@ problem-boat-forged = Ce fichier est complet, mais une signature ou une de ses p
 problem-boat-gap = Ce fichier commence après le point de contrôle { $number }, que ce nœud n’a pas. Envoyez à son auteur un fichier d’ici, puis lisez sa réponse.
 problem-boat-replaced-key = Ce fichier repose sur une clé du grand livre qui a été remplacée. Envoyez à son auteur un fichier d’ici.
 problem-boat-busy = Ce nœud est occupé par un autre fichier ou une grande fusion. Réessayez quand ce sera fini.
+problem-boat-lacks-checkpoints = Il manque encore à ce nœud d’anciens points de contrôle dont le fichier a besoin. Reliez-le à une passerelle jusqu’à leur arrivée, ou enregistrez le fichier là-bas.
 problem-boat-no-room = Le disque de ce nœud est plein. Faites de la place, puis réessayez.
 
 ## Reports and backups
