@@ -27,7 +27,7 @@ async function enrolled({ rig, agency }, name) {
 }
 
 describe("the notice's pages", () => {
-  test("a notice stays text in each language, and a long word is expected to fail to wrap", async (t) => {
+  test("a notice stays text in each language, and a long word wraps", async (t) => {
     const office = await noticed(t);
     const phone = await enrolled(office, "phone");
     const page = await office.rig.open(phone.link, NARROW);
@@ -41,10 +41,10 @@ describe("the notice's pages", () => {
       assert.equal(await shows(`<i>{amount}$&amp;${count}</i>`), NARROW.viewport.width);
     }
     const width = await shows("https://relief.example.org/programmes/2027/distribution_points");
-    assert.throws(() => assert.equal(width, NARROW.viewport.width));
+    assert.equal(width, NARROW.viewport.width);
   });
 
-  test("a page that was opened earlier is expected to fail to keep another officer's last day", async (t) => {
+  test("a page that was opened earlier keeps another officer's last day", async (t) => {
     const { rig, agency, desk } = await noticed(t);
     const lastDayAfterSending = async (text) => {
       await desk.getByLabel(/^Message/).fill(text);
@@ -58,10 +58,10 @@ describe("the notice's pages", () => {
     rig.run(`notice --last-selling-day ${LAST_DAY} --data net/agency`);
     await sees(desk, ".present-notice", /selling/i);
     const lastDay = await lastDayAfterSending("Rice on Monday");
-    assert.throws(() => assert.equal(lastDay, LAST_DAY));
+    assert.equal(lastDay, LAST_DAY);
   });
 
-  test("an inheritance is expected to fail to show no date of its payer's", async (t) => {
+  test("an inheritance shows no date of its payer's", async (t) => {
     const office = await noticed(t);
     const [old, heir] = await Promise.all(["old", "heir"].map((name) => enrolled(office, name)));
     office.rig.run("mint 10000 --name appeal --data net/agency");
@@ -76,6 +76,6 @@ describe("the notice's pages", () => {
     assert.doesNotMatch(await pageOf(old), /1969|1970/);
     office.rig.run(`close ${old.address} --heir ${heir.address} --data net/agency`);
     const text = await pageOf(heir);
-    assert.throws(() => assert.doesNotMatch(text, /1969|1970/));
+    assert.doesNotMatch(text, /1969|1970/);
   });
 });

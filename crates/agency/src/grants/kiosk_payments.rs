@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Purpose, Verdict};
 
 use crate::ending::is_kiosk;
 
@@ -39,8 +39,9 @@ impl KioskPayments {
             let LocalBody::Send { to, amount, .. } = lattice.fields(at).body else { continue };
             let is_waiting = lattice.status(at).verdict == Verdict::Waiting;
             let cents = if is_waiting { amount.cents() } else { lattice.moved(at) };
-            // What the ledger forwards from a closed kiosk is no payment.
-            if to != kiosk && cents > 0 && !lattice.is_past_close(at) && !decided.contains(&lattice.id(at)) {
+            // Neither a refund nor what the ledger forwards from a closed kiosk can stand in for a grant.
+            let is_payment = !lattice.is_past_close(at) && !matches!(lattice.purpose(at), Some(Purpose::Refunds(_)));
+            if to != kiosk && cents > 0 && is_payment && !decided.contains(&lattice.id(at)) {
                 self.by_payee.entry(lattice.address(to)).or_default().push((lattice.id(at), cents));
             }
         }

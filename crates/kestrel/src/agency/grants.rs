@@ -131,6 +131,9 @@ fn print(plan: &Value) {
     }
     if let Some(day) = plan["due_on"].as_str() {
         println!("These grants are paid ahead. They cannot be withdrawn, and their owners can spend them from {day}.");
+        if number(&plan["paid"]["grants"]) > 0 {
+            println!("Those that are already paid keep their own day.");
+        }
     }
     if plan["new_programme"] == true {
         println!("This name is not in the list of programmes yet. Paying adds it.");

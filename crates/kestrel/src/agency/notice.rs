@@ -77,7 +77,7 @@ fn sign(api: &Api, changes: &Map<String, Value>) -> Result<Value> {
     if !new.contains_key("currency") || !new.contains_key("time_zone") {
         bail!("the first notice needs --currency and --time-zone, such as --currency BDT --time-zone Asia/Dhaka");
     }
-    api.send(api.request(Method::PUT, "notice").json(&new))
+    api.send(api.request(Method::PUT, "notice").header("Kestrel-Shown", text(&present["shown"])).json(&new))
 }
 
 fn print(notice: &Value) {

@@ -23,10 +23,11 @@ pub struct OpenRequest {
     pub was_open: bool,
     /// The payments that count towards it, oldest first. They count towards no other request, across restarts too.
     pub payments: Vec<HistoryEntry>,
-    /// The amounts of those that are not rejected, and what was recovered of rejected parts, in cents.
+    /// The amounts of those that are neither rejected nor refunded, and what was recovered of rejected parts, in cents.
     pub paid: u64,
     /// Once they reach the amount, whether to hand over the goods. It is the worst advice on any of them, and at best
-    /// `risky` if they are more than was asked for. It is `refuse` if the payment that completed the amount is rejected.
+    /// `risky` if they are more than was asked for. It is `refuse` if the payment that completed the amount is rejected,
+    /// or if refunds have left less than the amount.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub advice: Option<Advice>,
@@ -157,7 +158,8 @@ impl Till {
         numbers.sort_unstable();
         let payments = numbers.into_iter().map(|number| counted_payment(view, number));
         let payments = payments.collect::<Result<Vec<_>, _>>()?;
-        let paid = payments.iter().fold(0, |paid, payment| self.add(paid, payment.amount, recovered(payment)));
+        let kept = payments.iter().filter(|payment| payment.refund.is_none());
+        let paid = kept.fold(0, |paid, payment| self.add(paid, payment.amount, recovered(payment)));
         Ok(Counted { advice: self.advise(&payments, paid), payments, paid })
     }
 
@@ -214,7 +216,8 @@ impl Till {
     fn advise(self, payments: &[HistoryEntry], paid: u64) -> Option<Advice> {
         if !self.is_reached_by(paid) {
             let is_last_rejected = payments.last()?.stage == Stage::Rejected;
-            return if is_last_rejected && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
+            let is_undone = is_last_rejected || payments.iter().any(|payment| payment.refund.is_some());
+            return if is_undone && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
         }
         let is_given = |advice: &Advice| payments.iter().any(|payment| advice_on_part(payment) == Some(*advice));
         // If every part was rejected and made good, none has any advice, and the owner decides.

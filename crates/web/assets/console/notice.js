@@ -41,27 +41,53 @@ function facts(held, peers) {
 }
 
 /**
+ * What the form's fields say of a notice.
+ * @param {?Notice} held
+ * @param {string} inBooks The currency in the books, or nothing.
+ * @returns {Record<string, string>}
+ */
+function valuesOf(held, inBooks) {
+  const limit = held?.first_limit ?? null;
+  return {
+    currency: inBooks || held?.currency || "",
+    time_zone: held?.time_zone ?? Intl.DateTimeFormat().resolvedOptions().timeZone,
+    first_limit: limit === null ? "" : money(limit),
+    last_selling_day: held?.last_selling_day ?? "",
+    last_cash_out_day: held?.last_cash_out_day ?? "",
+    text: held?.text ?? "",
+  };
+}
+
+/**
  * @param {?Notice} held
  * @param {string} inBooks The currency in the books, or nothing.
  * @returns {Element}
  */
 function form(held, inBooks) {
-  const limit = held?.first_limit ?? null;
+  let before = valuesOf(held, inBooks);
   const inputs = {
-    currency: h("input", { value: inBooks || held?.currency || "", maxlength: 3, dir: "ltr", required: true }),
-    time_zone: h("input", { value: held?.time_zone ?? Intl.DateTimeFormat().resolvedOptions().timeZone, dir: "ltr", required: true }),
-    first_limit: h("input", { value: limit === null ? "" : money(limit), inputmode: "decimal", dir: "ltr" }),
-    last_selling_day: h("input", { type: "date", value: held?.last_selling_day ?? "" }),
-    last_cash_out_day: h("input", { type: "date", value: held?.last_cash_out_day ?? "" }),
-    text: h("textarea", { rows: 4, dir: "auto" }, held?.text ?? ""),
+    currency: h("input", { value: before.currency, maxlength: 3, dir: "ltr", required: true }),
+    time_zone: h("input", { value: before.time_zone, dir: "ltr", required: true }),
+    first_limit: h("input", { value: before.first_limit, inputmode: "decimal", dir: "ltr" }),
+    last_selling_day: h("input", { type: "date", value: before.last_selling_day }),
+    last_cash_out_day: h("input", { type: "date", value: before.last_cash_out_day }),
+    text: h("textarea", { rows: 4, dir: "auto" }, before.text),
   };
   const outcome = h("div.stack", { role: "status" });
   const onsubmit = attempt(outcome, async () => {
+    // Another officer may have sent a notice since. The fields that have not been edited here follow that one.
+    const { notice: latest, shown } = await call("notice?to_change=true");
+    const present = valuesOf(latest, inBooks);
+    for (const [name, input] of Object.entries(inputs)) {
+      if (input.value === before[name]) input.value = present[name];
+    }
+    before = present;
     const typed = Object.fromEntries(Object.entries(inputs).map(([name, input]) => [name, input.value.trim()]).filter(([, value]) => value));
     const cents = typed.first_limit && toCents(typed.first_limit);
     if (cents === null) return note("bad", "warning", t("problem-bad-amount"));
     if (!confirm(t("notice-confirm"))) return null;
-    await call("notice", { method: "PUT", body: { ...typed, first_limit: cents } });
+    await call("notice", { method: "PUT", body: { ...typed, first_limit: cents }, headers: { "Kestrel-Shown": shown } });
+    before = Object.fromEntries(Object.entries(inputs).map(([name, input]) => [name, input.value]));
     return note("good", "yes", t("notice-signed"));
   });
   const fields = Object.entries(inputs).map(([name, input]) => field(t(`field-${name}`), input, t(`notice-hint-${name}`)));

@@ -59,7 +59,7 @@ pub(super) struct DryRun {
     shown: String,
     /// What would be paid now.
     due: Total,
-    /// If those would be paid ahead, the day from which their owners can spend them.
+    /// If those would be paid ahead, the day from which their owners can spend them. Those that are `paid` keep their own day.
     due_on: Option<String>,
     /// What this programme has paid of it already.
     paid: Total,
@@ -132,7 +132,7 @@ struct BadRow {
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `closed-to-agency`, `closing-waits`,
     /// `closing-lapsed`, `reported-lost`, `paid-by-kiosk`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
-    /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded`, `send-arrived` and `not-lacking`.
+    /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded`, `send-arrived`, `not-lacking` and `too-many-ahead`.
     code: &'static str,
     detail: String,
     /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the line whose money reaches the same heir.
@@ -189,7 +189,7 @@ pub(super) async fn check(
         [(shown::HEADER, shown.clone())],
         Json(DryRun {
             shown,
-            due_on: plan.due_on.map(|(_, day)| day),
+            due_on: if due.is_empty() { None } else { plan.due_on.map(|(_, day)| day) },
             strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
             due: total(due.iter().copied()),
             paid: total(plan.paid.into_iter()),

@@ -43,6 +43,8 @@ pub(super) struct HeldNotice {
     notice: Option<Notice>,
     /// How many of this node's peers have said that they hold the same one.
     peers: usize,
+    /// A call that has this in the header `Kestrel-Shown` replaces only this notice, and otherwise gets `notice-changed`.
+    shown: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -123,13 +125,13 @@ pub(super) fn digest(device: &Device<Folder>) -> String {
 
 /// A notice replaces the whole of the last, so one that was prepared from an earlier one would undo what has changed since.
 fn require_unchanged(device: &Device<Folder>, headers: &HeaderMap) -> Result<(), Problem> {
-    let why = "another notice has been signed since this one was prepared: decline it, and prepare it again";
+    let why = "another notice has been signed since this one was prepared: prepare it again, and decline any proposal";
     shown::check(headers, &digest(device)).map_err(|_| refuse(why, "notice-changed"))
 }
 
 impl HeldNotice {
     fn of(device: &Device<Folder>) -> Self {
-        Self { notice: Notice::of(device), peers: device.neighbours_with_notice() }
+        Self { notice: Notice::of(device), peers: device.neighbours_with_notice(), shown: digest(device) }
     }
 }
 
