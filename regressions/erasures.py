@@ -95,7 +95,7 @@ def kiosk_with_no_link_keeps_an_erased_record(binary: Path, trigger: bool) -> tu
 
 @case
 def kiosk_on_old_books_keeps_an_erased_record(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The kiosk has confirmed an erasure. The agency restarts, and with the trigger the kiosk has its books from before.
+    """The kiosk has confirmed an erasure. The agency restarts, and with the trigger the kiosk has its old books.
     Nobody asks for the lists."""
     with Programme(binary) as office:
         address, record = register(office, "Zzyzx", **DETAILS), record_at_kiosk(office)
