@@ -199,15 +199,16 @@ impl<D: Disk> Wallet<D> {
         }
     }
 
-    /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
-    /// it when it became ready, and no node that has counted the repeats has since called it anything but final.
+    /// Whether a light wallet may have shown a payment as final under a void checkpoint or a void named winner: it has reopened
+    /// that payment, or had it when it became ready, and no node that has counted the new key's first checkpoint and its
+    /// repeats has since called it anything but final.
     fn may_have_been_reopened(&self, node: &Node<D>, send: &BlockId) -> bool {
         let (Some(account), Some(wallet)) = (&self.account, node.role.wallet()) else { return false };
         let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
         let number = node.role.view().number_of(send);
         let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
-        let was_final = node.last_repeat() > 0 && wallet.is_reopened(send);
-        (was_final || is_judging_again && is_earlier) && !wallet.is_called_provisional(send, node.last_repeat())
+        let root = node.last_repeat().max(node.network().handover().map_or(0, |first| first.number));
+        (wallet.is_reopened(send) || is_judging_again && is_earlier) && !wallet.is_called_provisional(send, root)
     }
 
     /// Call it once the role has the blocks of the wallet log.
@@ -362,7 +363,7 @@ impl<D: Disk> Wallet<D> {
         };
         if let Some(wallet) = node.role.wallet() {
             let is_later = wallet.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
-            return is_later && !wallet.is_called_final(send);
+            return is_later && !wallet.is_called_final(send) && !wallet.is_reopened(send);
         }
         let lattice = node.lattice();
         // Settled blocks travel without their signatures, and go in before their checkpoints.

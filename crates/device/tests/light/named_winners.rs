@@ -244,6 +244,42 @@ fn a_new_ledger_key_names_the_true_winners_again() {
 }
 
 #[test]
+fn rejection_by_name_is_not_shown_as_provisional_after_a_new_ledger_key() {
+    let mut valley = Valley::new("lll");
+    valley.meet_ledger();
+    assert!(valley.is_dead(STALL));
+    let Valley { mesh, loser, .. } = &mut valley;
+    replace_ledger(mesh);
+    let is_taken_back = |mesh: &Mesh| {
+        let judgement = mesh[STALL].payment(loser).unwrap();
+        !judgement.is_final && mesh[STALL].may_tell_verdict(loser, judgement)
+    };
+
+    // A walker brings the new key, and no named winner.
+    mesh.meddle(|_, _, message| if matches!(message, Message::Winners(_)) { Vec::new() } else { vec![message] });
+    mesh.cut_off(STALL);
+    mesh.cut_off(FARMER);
+    mesh.join(LEDGER, FARMER);
+    mesh.within(30, |mesh| mesh[FARMER].network().handover().is_some());
+    mesh.cut_off(FARMER);
+    mesh.join(FARMER, STALL);
+    mesh.within(30, |mesh| mesh[STALL].network().handover().is_some());
+    assert!(!mesh.is_final(STALL, loser));
+    // The wallet says nothing until its owner overrules the wait for a certified node.
+    mesh.throughout(60, |mesh| !is_taken_back(mesh));
+    assert!(mesh[STALL].overrule_wait().unwrap());
+    mesh.within(30, |mesh| mesh[STALL].has_compared());
+    mesh.throughout(30, |mesh| !is_taken_back(mesh));
+
+    mesh.stop_meddling();
+    mesh.chain(&[LEDGER, KIOSK, STALL]);
+    mesh.within(60, |mesh| {
+        assert!(!is_taken_back(mesh));
+        mesh[STALL].payment(loser) == Some(Judgement::DEAD)
+    });
+}
+
+#[test]
 fn a_ledger_that_has_lost_the_rival_still_clears_its_account() {
     let mut mesh = Mesh::new("LGl");
     let account = mesh.address(CHEAT + 1);

@@ -22,7 +22,7 @@ pub struct PaymentFacts {
     pub may_have_been_decided: bool,
     /// A new ledger key has voided its proof.
     pub has_voided_proof: bool,
-    /// It may have been shown as final under a checkpoint that is now void.
+    /// It may have been shown as final under a checkpoint or a named winner that is now void.
     pub may_have_been_reopened: bool,
     /// A node has called it final, and the proof of that has not come.
     pub is_unproved_final: bool,
