@@ -40,6 +40,9 @@ impl World {
             let peer = (0..self.plan.honest()).filter(|peer| self.hosts[*peer].address == *address);
             backlogs.described.extend(peer.filter_map(|peer| Some((peer, self.backlog_of(peer, *blocks, host)?))));
         }
+        if backlogs.awaited != awaited {
+            trace!(self, "{} awaits the backlogs of {awaited:?}", self.hosts[host].name);
+        }
         backlogs.awaited = awaited;
         // A peer that has restarted may describe another backlog in place of this one.
         let is_running = |peer: usize, number| self.hosts[peer].process.as_ref().is_some_and(|it| it.number == number);

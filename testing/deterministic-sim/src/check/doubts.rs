@@ -44,6 +44,8 @@ struct News {
     has_proofs: bool,
     /// A reconciliation or a list of heads, or a circuit's sealed data.
     has_comparison: bool,
+    /// A list of heads.
+    has_heads: bool,
     has_report: bool,
     /// The blocks that the reports spoke of.
     reported: BTreeSet<BlockId>,
@@ -65,9 +67,8 @@ impl News {
             | Message::Standings(_)
             | Message::Winners(_)
             | Message::Owner(kestrel_wallet::Message::HeadReply(_)) => self.has_signed_news = true,
-            Message::Session(
-                session::Message::Heads(..) | session::Message::Frame(_, session::Frame::Reconcile(_)),
-            )
+            Message::Session(session::Message::Heads(..)) => (self.has_comparison, self.has_heads) = (true, true),
+            Message::Session(session::Message::Frame(_, session::Frame::Reconcile(_)))
             | Message::Light(Light::Circuit(..)) => self.has_comparison = true,
             _ => {}
         }
@@ -78,7 +79,7 @@ impl News {
         if doubt.is_of_lattice {
             self.has_signed_news || self.has_comparison && doubt.is_dispute
         } else {
-            self.has_signed_news || self.has_proofs || is_reported
+            self.has_signed_news || self.has_proofs || is_reported || self.has_heads && doubt.awaits_backlog
         }
     }
 }
@@ -95,6 +96,8 @@ struct Doubt {
     is_of_earlier_sale: bool,
     /// Whether a backlog is its only cause.
     is_dispute: bool,
+    /// Whether a stand-in delays its check while the lattice awaits a peer's backlog. `backlogs.rs` judges the end of that wait.
+    awaits_backlog: bool,
     /// If a stand-in has called its proof outdated: the number of the stand-in's newest state root.
     outdated_at: Option<u64>,
     /// Whether a stand-in served her at the last flush.
@@ -258,6 +261,7 @@ impl World {
             let awaits_chain = trace.check == Check::MaybeClaimed && device.has_stand_in();
             if was_doubted || is_doubted && is_written && !awaits_chain {
                 if !earlier.contains_key(&send) {
+                    trace!(self, "{} doubts {send:?}: {:?}, {:?}", host.name, trace.check, trace.funds.origin);
                     self.coverage.note(Event::Doubted);
                     doubt.earlier_words =
                         device.stand_in_wallet().and_then(|wallet| words_of(wallet.view().basis(&send)));
@@ -272,6 +276,8 @@ impl World {
                 let is_of_stand_in = device.has_stand_in();
                 let is_only_logged = trace.check == Check::Unanswered && view.trace(&send).check.allows_accepting();
                 doubt.is_of_lattice = device.owners_wallet().is_none();
+                let has_backlog = device.lattice_if_full().is_some_and(|it| it.disputes().peers().next().is_some());
+                doubt.awaits_backlog = is_of_stand_in && has_backlog && trace.check == Check::Delayed;
                 doubt.rests_on_other_blocks = matches!(view.basis(&send), Basis::AwaitsSource(_))
                     || matches!(trace.check, Check::Failed | Check::MaybeClaimed);
                 held.payments.insert(

@@ -14,6 +14,7 @@ use kestrel_sync::gossip;
 use kestrel_wallet::order_tag::OrderTag;
 use kestrel_wallet::{Keep, Order};
 
+use super::Held;
 use super::debts::{priced, repaid_by};
 use crate::world::World;
 use crate::{Checked, Event};
@@ -136,9 +137,12 @@ impl World {
 
     /// Fails while the payer of the short send has money, and has not topped it up.
     pub(super) fn is_topped_up(&self, Overspending { payer, send, lacks }: Overspending) -> Checked {
-        let blocks = Vec::from_iter(self.observed_at_ledger().by_id().filter(|held| held.id.account == send.account));
+        let ledger = self.observed_at_ledger();
+        let blocks = Vec::from_iter(ledger.by_id().filter(|held| held.id.account == send.account));
+        // A top-up that the ledger forces before its money has come is taken from her all the same.
+        let forfeited = |held: &Held| ledger.forfeited.get(&held.id).copied().unwrap_or(0);
         let top_ups = blocks.iter().filter(|held| repaid_by(&held.block) == Some(send));
-        let repaid: u64 = top_ups.map(|held| held.outcome.moved).sum();
+        let repaid: u64 = top_ups.map(|held| held.outcome.moved + forfeited(held)).sum();
         let balance: i64 = blocks.iter().map(|held| held.change()).sum();
         let name = &self.hosts[payer].name;
         // If her own phone signed at the same moment, the send may have lost, and all of it is owed (seed 1200780783).
