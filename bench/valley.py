@@ -6,14 +6,15 @@
     valley.py KESTREL server N $RUN                         on A, B and C, with N from 0
     valley.py KESTREL notary N $RUN                         on D to G
     valley.py KESTREL gateways N $RUN --shares 2            on two more
-    valley.py KESTREL catchment N $RUN                      on one machine of 8 cores and 32 GB for each
+    valley.py KESTREL catchment N $RUN                      on each of a catchment's machines, with --hosts
     valley_judge.py NET RECORDS                             with every --record folder somewhere below RECORDS
 
 The machines share only the seed and the clock. Payments begin at --start, which should be about four minutes ahead.
 Catchments 0 and 1 cut their own uplinks. The other two faults are yours, while people pay: cut the power of catchment 2
 and run its command again, and destroy server 0. Put --data where the power cut acts, and --record where it does not.
 
-To give a catchment more processors, run its command on several machines, and list them all with --hosts.
+A catchment's --hosts lists its machines. The first has the gateway's village, and the others share the rest.
+../docs/performance.md says how many cores those need.
 
 The servers need PostgreSQL, `etcd`, and a Python with Patroni (../deploy/postgres). Use a private network.
 """

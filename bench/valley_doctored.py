@@ -53,6 +53,11 @@ def lies(record: Record) -> Iterator[Lie]:
     yield 44, "a loser was accepted", [lost], {"advice": "accept"}
     yield 47, "histories are empty", [call["told"] for call in record.answers("last-history")], {"payments": []}
     yield 52, "a wallet's verdict differs", events["last-disk"][-1:], {"blocks": [[send.id, "", "lost", "1", "0"]]}
+    till = next(call for call in events["till"] if call["told"]["advice"] == "accept")
+    yield 131, "a till accepted before the order", [till], {"t": -1}
+    yield 45, "a till refused an honest sale", [till["told"]], {"advice": "refuse"}
+    seen = [call for call in events["entry"] if call["order"] == till["order"]]
+    yield 11, "final too late", seen, {"t": record.last_fault + 301}
     payers_disk = [disk for disk in events["disk-after-cut"] if disk["account"] == last["account"]]
     yield 78, "the payer's disk forgot", payers_disk, {"blocks": [], "light": False}
 

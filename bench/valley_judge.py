@@ -22,7 +22,7 @@ from valley_record import Figures, Record
 # A promise's number, what is wrong, and the evidence. Number 0 says that the run itself was not the planned one.
 Breach = tuple[int, str, object]
 REJECTED = ("lost", "unfunded", "bad-source")
-CLOCKS_DIFFER_S, RESUMES_S = 0.1, 30
+CLOCKS_DIFFER_S, RESUMES_S, SETTLES_S = 0.1, 30, 300
 
 
 def is_final(told: Json) -> bool:
@@ -45,6 +45,7 @@ class Judge:
 
     def breaches(self) -> list[Breach]:
         checks = [self.completeness, self.orders, self.verdicts, self.memory, self.advice, self.money, self.finality]
+        checks += [self.tills, self.in_time]
         checks += [self.last_blocks, self.last_answers, self.last_disks, self.disks_after_cut, self.processes]
         return [breach for check in checks for breach in check()]
 
@@ -120,6 +121,24 @@ class Judge:
                 yield 45, "the advice does not fit the verdict", call
             if told["with"] not in self.cheats and (told["payer_forked"] or told["payer_standing"] != "good"):
                 yield 111, "an honest payer is flagged", call
+
+    def tills(self) -> Iterator[Breach]:
+        """Every sale is honest and covered."""
+        payments = {call["order"]: call["told"]["id"] for call in self.sightings}
+        ordered = {call["order"]: call["sent"] for call in reversed(self.events["order"])}
+        for call in self.events["till"]:
+            block = self.end.get(payments.get(call["order"], ""))
+            is_paid = block and block.verdict == "applied" and ordered.get(call["order"], rule.NEVER) <= call["t"]
+            if call["told"]["advice"] == "accept" and not is_paid:
+                yield 131, "a till accepted a sale that was not paid", call
+            if call["told"]["advice"] == "refuse":
+                yield 45, "a till refused an honest sale", call
+
+    def in_time(self) -> Iterator[Breach]:
+        figures = Figures(self.record)
+        for order in self.plan.orders.values():
+            if figures.final_at(order) > self.record.last_fault + SETTLES_S:
+                yield 11, "a payment was not final on both phones in time", order
 
     def money(self) -> Iterator[Breach]:
         """An honest owner's balance counts her saved payments, and nothing that nobody has yet ordered."""

@@ -6,6 +6,9 @@ The clients keep no state. After a power cut they place every order again with i
 import argparse
 import asyncio
 import csv
+import hashlib
+import itertools
+import math
 import multiprocessing
 import os
 import shutil
@@ -20,25 +23,24 @@ from typing import Any
 import rig
 import rule
 import settled
-from catchment import Run, pause
+from catchment import TILL_S, Run, pause
 from catchment_mesh import TRUNKS, Json, Link, Mesh, Meter, Node, now, spread
 from valley_machine import LEDGER_PORT, Machine, fingerprint
-from valley_plan import CUT_OFF, LOSES_POWER, Order, Phone, Plan
+from valley_plan import CUT_OFF, Order, Phone, Plan
 
-PHONES_A_SECOND = 100  # that are started again, or audited
-FIRST_ROAD_PORT = 8100
+PHONES_A_SECOND = 100  # that join, are started again, or are audited
+FIRST_ROAD_PORT, FIRST_LINK_PORT = 8100, 8600
 
 
 class Catchment(Mesh):
     def __init__(self, plan: Plan, number: int, kestrel: str, data: Path, ip: str | None = None) -> None:
         """`ip` is this machine's, if there are others. A loopback address cannot send to those."""
         self.ip = ip
-        # Only the certified half of the full nodes fit the disk that loses its power, which has 8 GiB.
-        full, certified = (0.005, 1) if number == LOSES_POWER else (0.01, 0.5)
         args = argparse.Namespace(kestrel=kestrel, phones=plan.phones, seed=plan.seed + number, limit=plan.join)
-        vars(args).update(full=full, certified=certified, warm=True, join_rate=50, trunks=TRUNKS, kiosks=False)
+        vars(args).update(full=0.01, certified=0.5, warm=True, join_rate=PHONES_A_SECOND, trunks=TRUNKS, kiosks=False)
         vars(args).update(phases=[], cut="uplink", cheats=0, elsewhere=0, tally=False, verbose=False)
         self.next_ip: str | None = None
+        self.link_ports = itertools.count(FIRST_LINK_PORT)
         super().__init__(args, data)
         for phone in self.phones:
             phone.key = int(phone.key) + number * plan.phones
@@ -53,7 +55,7 @@ class Catchment(Mesh):
 
     def new_place(self) -> tuple[IPv4Address, int]:
         ip, port = super().new_place()
-        return IPv4Address(self.next_ip or ip), port
+        return (IPv4Address(self.next_ip), next(self.link_ports)) if self.next_ip else (ip, port)
 
     def link(self, dialler: Node, target: Node, kind: str) -> Link:
         self.next_ip = self.ip if kind in ("road", "uplink") else None
@@ -62,12 +64,19 @@ class Catchment(Mesh):
         return link
 
     def keep_share(self, hosts: list[str]) -> None:
-        """Deals the villages out to these machines, and keeps this one's. Only roads cross between them."""
+        """Deals the villages out to these machines, and keeps this one's. Only roads cross between them.
+
+        The first has only the gateway's village. Among a thousand busy phones a gateway gets a fiftieth of a core.
+        """
         ips = [socket.gethostbyname(host) for host in hosts]
+        # The others are dealt in order of their full nodes, which take nearly all of the disk.
+        ranked = sorted(self.villages[1:], key=lambda village: sum(phone.kind != "light" for phone in village))
+        host_of = {village[0].village: ip for village, ip in zip(ranked, itertools.cycle(ips[1:]), strict=False)}
+        host_of[self.gateway.village] = ips[0]
         for port, road in enumerate((link for link in self.links if link.kind == "road"), FIRST_ROAD_PORT):
-            road.target.ip, road.target.port = IPv4Address(ips[road.target.village % len(ips)]), port
-        self.phones = [phone for phone in self.phones if ips[phone.village % len(ips)] == self.ip]
-        self.visitors = [phone for phone in self.visitors if ips[phone.village % len(ips)] == self.ip]
+            road.target.ip, road.target.port = IPv4Address(host_of[road.target.village]), port
+        self.phones = [phone for phone in self.phones if host_of[phone.village] == self.ip]
+        self.visitors = [phone for phone in self.visitors if host_of[phone.village] == self.ip]
         self.by_account = {int(phone.key): phone for phone in self.phones + self.visitors}
 
     def dial(self, hosts: list[str]) -> None:
@@ -105,6 +114,10 @@ def new_blocks(kestrel: str, accounts: set[str] | None, data: Path) -> Json:
         return {"blocks": [], "failed": str(wrong)}
 
 
+def sale_key(order: Order) -> str:
+    return hashlib.sha256(order.key.encode()).hexdigest()[:16]
+
+
 class Phones(Machine):
     def __init__(self, args: argparse.Namespace) -> None:
         super().__init__(args)
@@ -115,11 +128,14 @@ class Phones(Machine):
         self.everyone = self.mesh.phones
         if args.hosts:
             self.mesh.keep_share(args.hosts)
-            self.mesh.args.join_rate /= len(args.hosts)
+            self.mesh.args.join_rate *= len(self.mesh.phones) / self.plan.phones
         addresses = rig.addresses(self.forged)
         self.mesh.addresses = {account: addresses[account] for account in self.plan.residents}
         self.data, self.joining = self.mesh.folder, Run(self.mesh)
         self.orders = [it for it in self.plan.orders.values() if self.is_here(it.payer) or self.is_here(it.payee)]
+        # By key: the id that a payer's phone shows, and when the payee's showed it as final.
+        self.ids: dict[str, str] = {}
+        self.final_at: dict[str, float] = {}
 
     def is_here(self, phone: Phone) -> bool:
         return phone.catchment == self.number and phone.account in self.mesh.by_account
@@ -135,11 +151,21 @@ class Phones(Machine):
             self.mesh.install(self.forged)
         self.mesh.start_shapers()
         asyncio.run(self.live(is_restart))
+        self.record_readiness()
         self.stop({node.data.name: node.process for node in self.mesh.nodes if node.process})
         self.record_disks("last-disk", partial(fingerprint, self.kestrel))
 
     def end(self) -> None:
         self.mesh.end()
+
+    def record_readiness(self) -> None:
+        """When each phone last started, and when it last became able to pay."""
+        self.joining.waits.read()
+        offset = self.now() - now()
+        for phone in self.mesh.phones:
+            at = self.joining.waits.ready_at(phone)
+            started, ready = round(phone.started_at + offset, 1), at and round(at + offset, 1)
+            self.record("ready", account=phone.key, kind=phone.kind, started=started, ready=ready)
 
     def record_disks(self, event: str, read_full: Callable[[Path], Json]) -> None:
         with multiprocessing.get_context("spawn").Pool(min(8, os.cpu_count() or 1)) as pool:
@@ -154,6 +180,7 @@ class Phones(Machine):
         work += [self.cut_off()] if self.number in CUT_OFF else []
         work += [self.pay(order) for order in self.orders if self.is_here(order.payer)]
         work += [self.follow(order, "in") for order in self.orders if self.is_here(order.payee)]
+        work += [self.follow_till(order) for order in self.orders if order.is_sale and self.is_here(order.payee)]
         try:
             await asyncio.wait_for(asyncio.gather(*work), self.until(self.plan.stop))
         except TimeoutError:
@@ -206,11 +233,46 @@ class Phones(Machine):
         while not self.mesh.by_account[phone.account].process:
             await asyncio.sleep(0.5)
 
+    async def read_till(self, order: Order) -> Json:
+        """The first call opens the request."""
+        await self.until_running(order.payee, order.due)
+        stall = self.mesh.by_account[order.payee.account]
+        return await self.joining.insist(stall, f"requests/{sale_key(order)}?amount={order.amount}", method="PUT")
+
+    async def read_request(self, order: Order) -> str:
+        """Returns the name of the payee's request, once the payer has read it."""
+        await self.read_till(order)
+        payer, stall = (self.mesh.by_account[phone.account] for phone in (order.payer, order.payee))
+        code = await self.joining.insist(stall, f"request?key={sale_key(order)}&amount={order.amount}")
+        return (await self.joining.insist(payer, "request/read", {"text": code["text"]}))["request"]
+
+    async def follow_till(self, order: Order) -> None:
+        """Looks at the till after each change. If no note has come, the payee counts the payment by hand."""
+        stall, since, last = self.mesh.by_account[order.payee.account], "", None
+        while True:
+            sent = max(self.now(), order.due)
+            till = await self.read_till(order)
+            id = self.ids.get(order.key)
+            if any(it["id"] == id and it["is_new"] for it in till["arrivals"]):
+                await stall.call(f"requests/{sale_key(order)}/answer", {"id": id}, method="PUT")
+                self.record("counted-by-hand", order=order.key)
+                till = await self.read_till(order)
+            if till["advice"] != last:
+                last = till["advice"]
+                self.record("till", account=stall.key, order=order.key, sent=sent, status=200, told={"advice": last})
+            if last == "accept" or now() > self.final_at.get(order.key, math.inf) + TILL_S:
+                return
+            since = "&since=" + (await self.joining.insist(stall, f"changes?seconds=2{since}"))["cursor"]
+
     async def pay(self, order: Order) -> None:
         await self.until_running(order.payer, order.due)
         began, body = now(), {"to": self.mesh.addresses[order.payee.account], "amount": order.amount}
+        if order.is_sale:
+            body["request"] = await self.read_request(order)
         while True:
             status, told = await self.ask("order", order.payer.account, "payments", body, order.key)
+            if "id" in told:
+                self.ids[order.key] = told["id"]
             if told.get("saved"):
                 return await self.follow(order, "out")
             if status in (409, 422):
@@ -239,6 +301,8 @@ class Phones(Machine):
                 for entry in entries or [{}]:
                     self.record("entry", account=own.account, order=order.key, sent=sent, status=status, told=entry)
             if any(not entry["can_flip"] for entry in entries):
+                if direction == "in":
+                    self.final_at[order.key] = now()
                 return
             if status != 200:
                 since = ""
@@ -255,10 +319,10 @@ class Phones(Machine):
             meter = Meter(self.mesh)
             self.record_usage()
             await asyncio.sleep(60 - (self.now() + 1) % 60 + 1)
-            figures = meter.read()
+            figures = await meter.read_aside()
             rates = meter.between(meter.samples[0], meter.samples[-1])[0]
             uplinks = [[round(rates[link.index].out), round(rates[link.index].back)] for link in self.mesh.cut]
-            self.record("costs", **figures, uplinks_B_s=uplinks)
+            self.record("costs", load=figures.pop("machine"), **figures, uplinks_B_s=uplinks)
 
     async def audit(self) -> None:
         async def ask_all(after: float, account: int, phone: Node) -> None:

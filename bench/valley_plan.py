@@ -1,6 +1,8 @@
 """What every machine of valley.py works out for itself from the seed: who is where, and who pays whom when."""
 
+import itertools
 import json
+import math
 import random
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -29,6 +31,7 @@ class Order(NamedTuple):
     payer: Phone
     payee: Phone
     amount: int
+    is_sale: bool = False  # whether it answers a request, which the payer can read only in the payee's village
 
     @property
     def key(self) -> str:
@@ -49,8 +52,8 @@ class Plan:
     """Times are seconds from the first payment."""
 
     seed: int = option(random.randrange(10**6), "draws the maps and the payments")
-    catchments: int = option(16, "of real phones; at least four")
-    phones: int = option(2500, "in each; a multiple of 100")
+    catchments: int = option(6, "of real phones; at least four")
+    phones: int = option(6667, "in each")
     gateways: int = option(60, "in all; those with no phones replay their share of the payments")
     accounts: int = option(VALLEY_ACCOUNTS, "in all")
     rate: int = option(VALLEY_RATE, "payments a second in all")
@@ -59,8 +62,8 @@ class Plan:
     cut: int = option(120, "when two catchments lose their uplinks")
     heal: int = option(210, "when they get them back")
     seconds: int = option(480, "how long people pay")
-    settle: int = option(120, "how long after that every phone is asked for its balance and history")
-    audit: int = option(45, "how long after that all is stopped")
+    settle: int = option(210, "how long after that every phone is asked for its balance and history")
+    audit: int = option(90, "how long after that all is stopped")
 
     @classmethod
     def read(cls, forged: Path) -> "Plan":
@@ -81,8 +84,10 @@ class Plan:
         return range(self.catchments, self.gateways)
 
     def villages(self, catchment: int) -> list[range]:
-        accounts = self.residents[catchment * self.phones :][: self.phones]
-        return [accounts[max(1, first) : first + VILLAGE] for first in range(0, self.phones, VILLAGE)]
+        """Those of catchment_mesh.py, without the gateway."""
+        accounts, count = self.residents[catchment * self.phones :][: self.phones], round(self.phones / VILLAGE)
+        firsts = [math.ceil(village * self.phones / count) for village in range(count + 1)]
+        return [accounts[max(1, first) : end] for first, end in itertools.pairwise(firsts)]
 
     @cached_property
     def double_spends(self) -> list[tuple[Order, Order]]:
@@ -115,7 +120,7 @@ class Plan:
             away = rng.randrange(self.catchments) if distance > 1 - TO_OTHER_CATCHMENT else here
             home = rng.choice(honest[here])
             payer, payee = pair(rng, home, home if distance < IN_VILLAGE else rng.choice(honest[away]))
-            order = Order(due, Phone(here, payer), Phone(away, payee), rng.randrange(100, 2000))
+            order = Order(due, Phone(here, payer), Phone(away, payee), rng.randrange(100, 2000), distance < IN_VILLAGE)
             orders.setdefault(order.key, order)
         return orders
 

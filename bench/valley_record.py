@@ -8,11 +8,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from functools import cached_property
 from pathlib import Path
+from statistics import fmean
 
 import repayments
 import rig
 import rule
-from catchment_mesh import Json, spread
+from catchment_mesh import Json, spread, times
 from valley_plan import CUT_OFF, LOSES_POWER, Order, Plan
 
 # A fault's payments are those that are due while it lasts, or within so long of its end.
@@ -58,6 +59,11 @@ class Record:
         signed = [lost, *(t for t in self.checkpoint_times() if lost < t < self.plan.seconds), self.plan.seconds]
         return lost, max(itertools.pairwise(signed), key=lambda pair: pair[1] - pair[0])[1]
 
+    @cached_property
+    def last_fault(self) -> float:
+        """When the uplinks were back, every phone was started again, and the ledger's machine was lost."""
+        return max(self.plan.heal, (self.power_cut or (0, 0))[1], (self.ledger_lost or (0, 0))[0])
+
     def checkpoint_times(self) -> list[float]:
         return sorted({seen["number"]: seen["t"] for seen in reversed(self.events["checkpoint"])}.values())
 
@@ -69,6 +75,7 @@ class Figures:
         self.record, self.plan, self.orders = record, record.plan, list(record.plan.orders.values())
         self.saved = self.first("order", lambda told: told["saved"])
         self.shown = self.first("entry", lambda told: told["shown"] != "waiting")
+        self.accepted = self.first("till", lambda told: told["advice"] == "accept")
         self.final = self.first("entry", lambda told: not told["can_flip"])
 
     def first(self, kind: str, is_so: Callable[[Json], bool]) -> dict[tuple[str, int], float]:
@@ -83,6 +90,8 @@ class Figures:
         return {
             "payments": len(orders),
             "saved_s": waits(saved),
+            "sale_saved_s": waits(wait for wait, it in zip(saved, orders, strict=True) if it.is_sale),
+            "hand_over_s": waits(self.accepted[it.key, it.payee.account] - it.due for it in orders if it.is_sale),
             "over_1_s": sum(wait > 1 for wait in saved),
             "shown_s": waits(self.shown[it.key, it.payee.account] - it.due for it in orders),
             "final_s": waits(self.final_at(it) - it.due for it in orders),
@@ -111,6 +120,41 @@ class Figures:
                 figures[machine][name] = {"cores": round(cpu / (its[-1]["t"] - its[0]["t"]), 3), "heap_mb": heap}
         return figures
 
+    def readiness(self) -> Json:
+        """Until each catchment's phones could pay for good, from its last start: p50, p90, p99 and the worst."""
+        catchments = defaultdict(list)
+        for phone in self.record.events["ready"]:
+            catchments[(phone["account"] - 1) // self.plan.phones].append(phone)
+        figures = {}
+        for number, phones in sorted(catchments.items()):
+            last = max(phone["started"] for phone in phones)
+            after = times(None if it["ready"] is None else max(0, it["ready"] - last) for it in phones)
+            figures[f"catchment {number} ready"] = {"last_start": last, "after_s": after}
+        return figures
+
+    def uplinks(self) -> Json:
+        """Each minute's mean bytes a second, up and down, on both uplinks of a gateway, with phones or without."""
+        real, replayed = defaultdict(list), defaultdict(list)
+        for costs in self.record.events["costs"]:
+            rates = [sum(way) for way in zip(*costs["uplinks_B_s"], strict=True)]
+            if any(rates) and int(costs["machine"].split("-")[1]) not in (*CUT_OFF, LOSES_POWER):
+                real[round(costs["t"] / 60)].append(rates)
+        samples = defaultdict(list)
+        for sample in self.record.events["uplinks"]:
+            samples[sample["gateway"], int(sample["t"] // 60) + 1].append(sample)
+        for (_, minute), its in samples.items():
+            if len(its) > 1:
+                first, last = ([sum(way) for way in zip(*it["bytes"], strict=True)] for it in (its[0], its[-1]))
+                replayed[minute].append(
+                    [(b - a) / (its[-1]["t"] - its[0]["t"]) for a, b in zip(first, last, strict=True)]
+                )
+        return {
+            f"uplinks {name}": {
+                minute: [round(fmean(way)) for way in zip(*its[minute], strict=True)] for minute in sorted(its)
+            }
+            for name, its in (("with phones", real), ("replayed", replayed))
+        }
+
     def all(self) -> Json:
         record, plan, figures = self.record, self.plan, {}
         for event in record.events["joined"] + record.events["restarted"]:
@@ -127,6 +171,9 @@ class Figures:
             figures["power cut"] = self.fault(*power_cut, [LOSES_POWER])
         if ledger_lost:
             figures["ledger lost"] = self.fault(*ledger_lost, range(plan.catchments))
+        ends = (self.final_at(order) - record.last_fault for order in self.orders)
+        figures["last fault"] = {"at": record.last_fault, "last_verdict_after_s": waits(ends)[-1]}
+        figures |= self.readiness() | self.uplinks()
         figures["complaints"] = sum((Counter(logs["complaints"]) for logs in record.events["logs"]), Counter())
         return figures | self.machines()
 

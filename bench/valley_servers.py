@@ -11,10 +11,11 @@ import string
 import subprocess
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
 from http.client import HTTPException
 from multiprocessing import get_context
@@ -54,6 +55,7 @@ class Gateways(Watched):
     """This machine's share of the gateways that replay their catchments' trade, each on shaped uplinks."""
 
     def run(self) -> None:
+        self.uplinks: dict[int, list[rig.Link]] = defaultdict(list)
         gateways = {f"gateway-{n}": n for n in self.plan.replayed[self.number :: self.args.shares]}
         clients = {name: self.start_gateway(name, gateway) for name, gateway in gateways.items()}
         self.watch(clients, 0)
@@ -80,12 +82,19 @@ class Gateways(Watched):
         self.start(name, [self.kestrel, "replay", side, *flags, "--api", f"{rig.HOST}:{port}"])
         return rig.Client(self.data / name, port)
 
-    def uplink(self, host: str, seed: int) -> str:
+    def uplink(self, host: str, gateway: int) -> str:
         rate, round_trip, loss = RADIO["uplink"]
         ledger = SimpleNamespace(port=LEDGER_PORT)
-        link = rig.Link(ledger, rate, round_trip / 2, loss, seed, self.ip, socket.gethostbyname(host))
+        link = rig.Link(ledger, rate, round_trip / 2, loss, gateway, self.ip, socket.gethostbyname(host))
         link.up = True
+        self.uplinks[gateway].append(link)
         return link.address
+
+    def record_usage(self) -> None:
+        super().record_usage()
+        for gateway, links in self.uplinks.items():
+            sent = [[link.bytes[link.far], link.bytes[link.near]] for link in links]
+            self.record("uplinks", gateway=gateway, bytes=sent)
 
 
 class Server(Watched):
@@ -113,6 +122,7 @@ class Server(Watched):
         self.start_ledger()
         self.watch({"ledger": rig.Client(self.data / "ledger", API_PORT)}, self.plan.stop)
         self.stop({"ledger": self.processes["ledger"]})
+        self.record_tallies()
         if self.number == SURVIVOR:
             self.check_ledger()
 
@@ -170,7 +180,20 @@ class Server(Watched):
         appoint += ["--network", self.forged / "network.json", "--key", self.forged / "keys/0.key"]
         subprocess.run(appoint, check=True)
         flags = self.flags("ledger", "ledger", f"{rig.HOST}:{LEDGER_PORT}")
-        self.start("ledger", [self.kestrel, "ledger", *flags, "--api", f"{rig.HOST}:{API_PORT}", "--notaries", roster])
+        flags += ["--api", f"{rig.HOST}:{API_PORT}", "--notaries", roster]
+        self.start("ledger", [self.kestrel, "ledger", *flags], env=os.environ | {"KESTREL_LOG": "info,tally=debug"})
+
+    def record_tallies(self) -> None:
+        """The messages and bytes that the ledger has sent in each minute, by kind."""
+        messages: dict[int, Counter[str]] = defaultdict(Counter)
+        sizes: dict[int, Counter[str]] = defaultdict(Counter)
+        for at, line in re.findall(r"(?m)^(\S+) +DEBUG sent(.*)", (self.data / "ledger.log").read_text()):
+            minute = int((datetime.fromisoformat(at).timestamp() - self.args.start) // 60) + 1
+            for kind, count, size in re.findall(r" ([\w.]+)=(\d+)/(\d+)", line):
+                messages[minute][kind] += int(count)
+                sizes[minute][kind] += int(size)
+        for minute, counts in messages.items():
+            self.record("sent", minute=minute, messages=counts, bytes=sizes[minute])
 
     def observe(self, ledger: int) -> None:
         while self.until(self.plan.stop - 2):
