@@ -66,6 +66,7 @@ These twelve decisions shape everything else.
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [signed-heads](signed-heads.md) | A late block's signed head goes ahead of it, and stops an owner on an old disk. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
+| | [rewound-standby](rewound-standby.md) | Two defaults of Patroni could stop settlement for good after a fail-over under load. |
 | | [ledger-recovery](ledger-recovery.md) | Every start hears the gateways, and a restored ledger waits for all of them. After an equivocation, a new key repeats both sides. |
 | | [notaries](notaries.md) | Three of four notaries store each checkpoint first, by Paxos, so a start waits for no gateway. |
 | | [standby-position](standby-position.md) | A commit counts once PostgreSQL's standby has flushed it, and not once no warning has come. |

@@ -22,11 +22,17 @@ bootstrap:
     synchronous_mode: true
     # With no standby left, commits wait. Without this they would go on unreplicated.
     synchronous_mode_strict: true
+    # That standby has every confirmed commit. By default it is never promoted if it lacks over 1 MB of other log.
+    maximum_lag_on_failover: 1099511627776
     postgresql:
       use_pg_rewind: true
       parameters:
         shared_buffers: 512MB
-        max_wal_size: 4GB
+        # After a fail-over the other standby may be ahead of the new primary. It is then rewound, and needs the log from
+        # where the last checkpoint began, which is at most about max_wal_size back. Without that log it never follows
+        # again, and nothing settles. A rewind copies all the log that is kept, so both sizes are small.
+        max_wal_size: 512MB
+        wal_keep_size: 1GB
         # A frozen standby is given up soon, so that commits wait for the other one.
         wal_sender_timeout: 10s
         wal_receiver_timeout: 10s
