@@ -60,8 +60,7 @@ impl Carry {
 
     /// A full node fetches what it has requested, and gives what has been requested of it.
     fn duty_to(&self, me: &Address, label: &Label) -> Option<Duty> {
-        let is_offered = label.packer == label.reader && label.packer != *me;
-        match self.reader.awaits(me, label) || is_offered && self.flood.is_requested(label) == Some(true) {
+        match self.reader.awaits(me, label) {
             true => Some(Duty::Fetch),
             false => (label.packer == *me && self.flood.is_requested(label) != Some(false)).then_some(Duty::Relay),
         }

@@ -137,7 +137,7 @@ impl<D: PieceStore> Sessions<D> {
     pub(super) fn begin_answering<S: BlockStore>(&mut self, cx: &mut Context<S>) {
         let (answers, held, me, now) = (&mut self.carry.answers, &self.carry.flood.held, self.address, cx.clock.now());
         answers.answered.retain(|reader, _| held.contains_key(reader));
-        let requests = held.iter().filter_map(|(&reader, held)| {
+        let requests = held.iter().filter(|(reader, _)| **reader != me).filter_map(|(&reader, held)| {
             let request = *held.advert.body.request_to(&me)?;
             let is_it = |it: Label| (it.packer, it.reader, it.request) == (me, reader, request.number);
             let is_recent = |last: &Answered| {
