@@ -53,4 +53,21 @@ So it is not known whether the time went on the setup, the steps or the checks. 
 An ordinary phone that meets only the kiosk still takes nothing out on its first trip, since a carried bundle is packed only for a reader's request. It needs a bundle that is addressed to any gateway,
 with a budget of its own on each wallet. `a_phone_that_meets_only_the_kiosk…` is the expected failure.
 
+### A second attempt: a bundle that is offered to all
+A full node that had been cut off for a minute, and had heard of no other, put a request to itself in its advertisement, and packed again each hour. A wallet in range fetched that bundle, and any full node took it.
+That needed no new message, and about 25 lines. The expected failure then passed. It is in the history, and was taken out again.
+
+| Measured, in virtual time | Result |
+|---|---|
+| Pieces to a resident in range, over eight hours of 200 payments each | 5,582 bytes in eight bundles, where one file of it all has 1,498 |
+| A wallet two links away | 30,510 requests for a manifest reached the wallet between, with 580 KB. That loop is a fault of the trial, and was not traced. |
+| 109 tests of walkers, boats and carried bundles | 107 passed. In one a walker needed more trips than its control. The other had not ended when the run was stopped. |
+
+The first row is the design's own cost. No wallet can tell whether it will go to town, so each in range fetches the whole backlog each time. By calculation, a week that ends at 2.3 MB costs a neighbour about 190 MB if it is packed hourly, and more than its budget of 16 MB a day from the fifth day.
+Packing daily costs 9 MB, and leaves up to a day's payments behind. Any enrolled key could also have wallets and gateways fetch a bundle that nobody has asked for, which [the reader's request](carried-bundles.md#the-options) was chosen to prevent.
+
+A standing request of the gateway's to any packer would spare the residents, but only a phone that starts from town has it. That was not built.
+A switch on the boatman's phone, with which it asks the kiosk itself, has neither fault. It needs a message and a screen of its own, and is what to try next.
+
+### Not measured
 The answer is as large as the whole network's trade, and finding its base reads every earlier checkpoint. Neither was measured with weeks of the full load.
