@@ -5,12 +5,14 @@
 //! checkpoint however far the lattice has gone on.
 
 mod balances;
+mod first_leaves;
 mod heights;
 mod lists;
 
 use std::collections::BTreeSet;
 
 use balances::Balances;
+use first_leaves::FirstLeaves;
 use heights::Heights;
 use kestrel_lattice::{Acct, BlockId, BlockStore, Hash, Lattice, LocalBody, Ref};
 use lists::Lists;
@@ -21,6 +23,8 @@ use crate::{AccountProof, Leaf};
 /// The cost of each step, in units of reading one of a checkpoint's heads.
 const BLOCK_WORK: usize = 4;
 const LEAF_WORK: usize = 16;
+/// The part of that which goes on inserting a leaf of a new tree.
+const FIRST_INSERT_WORK: usize = 8;
 
 /// The tree.
 pub struct State {
@@ -37,6 +41,7 @@ pub struct State {
     unlisted: Vec<Ref>,
     /// The accounts whose leaf must be hashed again.
     changed: BTreeSet<Acct>,
+    first_leaves: FirstLeaves,
     accounts: MerkleMap<()>,
 }
 
@@ -62,6 +67,7 @@ impl State {
             unread: BTreeSet::new(),
             unlisted: lattice.anchored_exceptions().collect(),
             changed,
+            first_leaves: FirstLeaves::default(),
             accounts: MerkleMap::default(),
         };
         // While the lattice switches ledger keys, it has anchored blocks that no checkpoint accounts for.
@@ -88,7 +94,7 @@ impl State {
     /// Whether it has arrived there.
     pub fn is_ready(&self) -> bool {
         let is_listed = self.unread.is_empty() && self.unlisted.is_empty() && self.lists.is_resolved();
-        !self.is_scanning() && is_listed && self.changed.is_empty()
+        !self.is_scanning() && is_listed && self.changed.is_empty() && self.first_leaves.is_empty()
     }
 
     /// Whether it still has checkpoints to read. After [`State::at`], those may be the whole history.
@@ -146,12 +152,16 @@ impl State {
             self.lists.resolve_next(lattice, &mut self.changed);
             return BLOCK_WORK;
         }
-        if let Some(account) = self.changed.pop_first() {
-            self.lists.rehash(account);
-            if let Some(leaf) = self.leaf(lattice, account, &[], 0) {
-                self.accounts.insert(&leaf, ());
-            }
+        let Some(account) = self.changed.pop_first() else {
+            return FIRST_INSERT_WORK * self.first_leaves.insert_subtree(&mut self.accounts);
+        };
+        self.lists.rehash(account);
+        let Some(leaf) = self.leaf(lattice, account, &[], 0) else { return LEAF_WORK };
+        if self.accounts.is_empty() {
+            self.first_leaves.push(&leaf);
+            return LEAF_WORK - FIRST_INSERT_WORK;
         }
+        self.accounts.insert(&leaf, ());
         LEAF_WORK
     }
 
