@@ -151,7 +151,7 @@ class Node:
         assert self.process
         self.process.wait()
         lost = 0
-        for path in self.files():
+        for path in (*self.files(), self.mesh.folder / "keys" / f"{self.key}.key.callers"):
             size, synced = path.stat().st_size, read_mark(path, "user.synced")
             if synced < size:
                 os.truncate(path, synced)
@@ -626,12 +626,12 @@ class Meter:
             figures["sent_by_each"] = commonest(tallies)
             full = [it for it, phone in zip(tallies, mesh.phones[1:], strict=True) if phone.kind == "full"]
             figures["sent_by_each_full_node"] = commonest(full)
-            relay = mesh.phones[1 + radio.index(max(radio))]
             figures["sent_by_busiest"] = commonest([tallies[radio.index(max(radio))]])
-            figures["busiest_relay"] = {
-                "kind": relay.kind,
-                "links": [[link.kind, *(round(it, 1) for it in rates[link.index][:4])] for link in relay.links],
-            }
+        relay = mesh.phones[1 + radio.index(max(radio))]
+        figures["busiest_relay"] = {
+            "kind": relay.kind,
+            "links": [[link.kind, *(round(it, 1) for it in rates[link.index][:4])] for link in relay.links],
+        }
         for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
             figures[name] = {
                 kind: spread(row[column] for row in rows if row[-1] or column == 0)[: len(rows)]

@@ -3,6 +3,7 @@
 
 import contextlib
 import json
+import os
 import re
 import signal
 import struct
@@ -12,7 +13,7 @@ import urllib.request
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.waiting import poll
+from rigs.waiting import need, poll
 from rigs.world import GRANT, rig, running, told
 
 # Links rest a minute after the last call or payment.
@@ -139,6 +140,28 @@ def old_disk_forks_beside_a_resting_witness(binary, trigger):
 def old_disk_with_no_list_of_callers_forks(binary, trigger):
     """She has lost the list of those who had dialled her too. In the control the witness is kept awake."""
     return restart_beside_witness(binary, rests=trigger, loses_callers=True)
+
+
+@case
+def power_cut_takes_the_list_of_callers(binary, trigger):
+    """The list keeps only what was synced. Without it the owner would wait 40 s. In the control she is only killed."""
+    with running(binary, "w-o o-G") as mesh:
+        owner, library = mesh.nodes["o"], mesh.folder / "synced_callers.so"
+        callers, synced = (mesh.folder / f"keys/2.key.callers{ending}" for ending in ("", ".synced"))
+        source = Path(__file__).parent / "rigs/synced_callers.c"
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+        owner.binary.write_text(owner.binary.read_text().replace('LD_PRELOAD="', f'LD_PRELOAD="{library} '))
+        owner.kill()
+        callers.unlink()
+        owner.restart("empty")
+        need(lambda: (owner.status() or {}).get("peers") == 2, "links")
+        owner.kill()
+        if trigger:
+            os.truncate(callers, synced.stat().st_size if synced.exists() else 0)
+        owner.restart()
+        owner.ready()
+        log = Path(f"{owner.data}.log").read_text()
+        return "the list of callers cannot be read" not in log, f"her log ends: {log[-300:]}"
 
 
 @case

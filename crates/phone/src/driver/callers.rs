@@ -4,11 +4,14 @@
 //! owner's last block. So the list belongs beside the key, and an owner whose device has lost it waits until all have noticed.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use kestrel_link::{LONGEST_SILENCE, Links, Route};
+
+use crate::atomic_file;
 
 /// An empty file in the data folder. It says that the folder has had links, and so that a list should exist.
 const MARKER: &str = "callers";
@@ -17,7 +20,7 @@ pub struct Callers {
     file: Option<PathBuf>,
     /// The uptime from which every caller of the last run is known, or has given its link up.
     known_at: Duration,
-    /// None until the first write of this run.
+    /// What the file has. None until it has been read or written.
     written: Option<BTreeSet<Route>>,
 }
 
@@ -27,9 +30,9 @@ impl Callers {
     /// Knocks at those of the last run.
     pub fn recall(file: Option<PathBuf>, data: &Path, links: &Links) -> Self {
         let marker = data.join(MARKER);
-        let mut known_at = Duration::ZERO;
-        match file.as_deref().and_then(read) {
-            Some(stored) => stored.into_iter().for_each(|(remote, local)| links.knock(Route { remote, local })),
+        let (written, mut known_at) = (file.as_deref().and_then(read), Duration::ZERO);
+        match &written {
+            Some(callers) => callers.iter().for_each(|caller| links.knock(*caller)),
             None if marker.exists() => {
                 tracing::warn!(
                     ?file,
@@ -39,7 +42,7 @@ impl Callers {
             }
             None => {}
         }
-        let mut callers = Self { file, known_at, written: None };
+        let mut callers = Self { file, known_at, written };
         callers.poll(Duration::ZERO, links);
         _ = std::fs::write(marker, []);
         callers
@@ -56,7 +59,7 @@ impl Callers {
         }
     }
 
-    /// It needs no sync, since the callers give their links up in less time than a phone takes to boot.
+    /// Writes the list if it has a new caller. That is synced, or a power cut could leave it empty, and the owner would wait.
     pub fn record(&mut self, now: Duration, links: &Links) {
         // A further restart would take the list for complete.
         if now < self.known_at {
@@ -69,7 +72,7 @@ impl Callers {
         let stored = Stored::from_iter(callers.iter().map(|caller| (caller.remote, caller.local)));
         let bytes = postcard::to_stdvec(&stored).expect("plain data always serialises");
         if let Some(file) = &self.file
-            && std::fs::write(file, bytes).is_err()
+            && write(file, &bytes).is_err()
         {
             _ = std::fs::remove_file(file);
         }
@@ -77,8 +80,18 @@ impl Callers {
     }
 }
 
-fn read(file: &Path) -> Option<Stored> {
+/// In place, so that it fails only where [`read`] does too. A crash on the way leaves no list, which is safe.
+fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let is_new = !path.exists();
+    let mut file = std::fs::File::create(path)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    if is_new { atomic_file::sync_parent(path) } else { Ok(()) }
+}
+
+fn read(file: &Path) -> Option<BTreeSet<Route>> {
     // A file that can no longer be written may lack the latest callers.
     std::fs::OpenOptions::new().append(true).open(file).ok()?;
-    postcard::from_bytes(&std::fs::read(file).ok()?).ok()
+    let stored: Stored = postcard::from_bytes(&std::fs::read(file).ok()?).ok()?;
+    Some(stored.into_iter().map(|(remote, local)| Route { remote, local }).collect())
 }
