@@ -91,7 +91,10 @@ fn small_gains_in_a_long_route_are_announced_together() {
         mesh.wait(5);
     }
     assert_eq!(announcements.get(), 0);
-    mesh.within(180, |mesh| mesh.route(last) == Some((Destination::Ledger, last - 5)));
+    // A relay that has passed on the first gains holds back the last for another minute.
+    mesh.within(120, |mesh| mesh.route(last) == Some((Destination::Ledger, last - 5)));
+    mesh.wait(120);
+    assert!(announcements.get() <= 4, "{announcements:?}");
 
     mesh.join(1, last - 2);
     mesh.within(1, |mesh| mesh.route(last) == Some((Destination::Ledger, 4)));
