@@ -63,6 +63,9 @@ use crate::{Context, Message, Node, Offence};
 
 /// The blocks that one look at the owner's page may read through, so that payments and links get their turns too.
 const HISTORY_SLICE: u32 = 20_000;
+/// The log and the state roots are synced once in so many blocks, which is five seconds of the peak. After a power cut every
+/// full node fetches what it has lost, over the roads that the phones need just then.
+const SYNC_EVERY: u32 = 2048;
 
 pub(crate) struct Full<D: Disk> {
     pub lattice: Lattice<Log<D::File>>,
@@ -94,6 +97,8 @@ pub(crate) struct Full<D: Disk> {
     durable_finality: Option<(Hash, u32)>,
     /// The log has a block of the owner's that may not be durable there. Tools read only the log.
     must_sync: bool,
+    /// How many blocks it had at the last of those syncs, or at its start.
+    len_at_periodic_sync: u32,
     /// The lattice's revisions when the owner's page was last durable.
     shown_revisions: u64,
     /// Its last checkpoint, and when that began to count if it was in this run.
@@ -261,6 +266,7 @@ impl<D: Disk> Full<D> {
             written_finality,
             durable_finality: None,
             must_sync: false,
+            len_at_periodic_sync: lattice.len(),
             shown_revisions: 0,
             counted: (lattice.last_checkpoint().0, None),
             backlog: sessions::Backlog::None,
@@ -405,10 +411,17 @@ impl<D: Disk> Full<D> {
 
     /// Syncs the log if that is due. The proving root is made durable now and then, after its checkpoint.
     fn sync_if_due(&mut self, cx: &mut Context<D>) {
-        if cx.storage_full || !self.must_sync && !self.roots.wants_saving() {
+        // A large bundle is synced when it ends.
+        let is_periodic =
+            self.lattice.len().saturating_sub(self.len_at_periodic_sync) >= SYNC_EVERY && !self.sessions.is_admitting();
+        if cx.storage_full || !self.must_sync && !is_periodic && !self.roots.wants_saving() {
             return;
         }
         self.sync(cx);
+        if is_periodic && cx.failure.is_none() {
+            self.len_at_periodic_sync = self.lattice.len();
+            cx.note_sync(self.roots.sync());
+        }
         // After a harmless error the old file stays.
         if self.roots.wants_saving()
             && cx.failure.is_none()
