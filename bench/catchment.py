@@ -31,7 +31,7 @@ Times are [p50, p90, p99, worst] in seconds, and null is a miss: not done --limi
 Other spreads have no p90. Polling makes a time to start up to a tenth too long.
 Bytes include IP and UDP headers. A link's rate is that of its busier way, the trunks' rates are [inward, outward],
 and a phone's radio is all that it sends and receives.
-If `machine` shows little idle time or late packets, the run measured the machine.
+If `machine` shows little idle time or late packets, or `script_late_s` is long, the run measured the machine.
 Wake-ups and heap are those of about 300 light wallets.
 Needs Linux, `chrt`, `cc`, a --scratch with extended attributes, and for each phone 2 or 3 threads and about 6 MB.
 The last line is JSON, which catchment_table.py sums up. Exits 1 on a wrong answer, and 2 if there were only misses.
@@ -40,6 +40,7 @@ The last line is JSON, which catchment_table.py sums up. Exits 1 on a wrong answ
 import argparse
 import asyncio
 import csv
+import gc
 import json
 import math
 import os
@@ -179,6 +180,7 @@ class Run:
 
     async def save(self, payment: Payment) -> None:
         self.payments.append(payment)
+        payment.at["placed"] = now()
         key, order = f"order-{len(self.payments)}", {"to": payment.payee.address, "amount": payment.amount}
         if payment.sale:
             order["request"] = await self.show_request(payment)
@@ -269,6 +271,7 @@ class Run:
         if sales:
             figures["hand_over_s"] = times(p.seconds_to("accept") for p in sales)
             figures["hand_over_or_risky_s"] = times(p.seconds_to("accept", "risky") for p in sales)
+            figures["script_late_s"] = times((p.seconds_to("placed") for p in sales), 2)
             figures["request_read_s"] = times((p.seconds_to("ordered") for p in sales), 2)
             figures["counted_by_hand"] = sum("counted by hand" in p.at for p in sales)
             figures["saved_to_bare_address_s"] = times((p.seconds_to("saved") for p in bare), 2)
@@ -527,6 +530,7 @@ class Run:
         return (await self.mesh.ledger.call("status"))[1].get("blocks", 0)
 
     async def phase(self, name: str) -> Json:
+        gc.freeze()  # A collection that read the whole map would hold up every client.
         self.mesh.trade_elsewhere(SHARE_OF_PEAK.get(name, AVERAGE))
         if name == "audit":
             return await self.audit()
@@ -632,6 +636,7 @@ def arguments(phases: Collection[str]) -> argparse.Namespace:
 def main(run: type[Run], kind_of_mesh: type[Mesh] = Mesh) -> None:
     args = arguments(run.PHASES)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    sys.setswitchinterval(0.0002)  # Each system call of a client waits so long for the meters' thread.
     if args.tally:
         os.environ["KESTREL_LOG"] = "info,tally=debug"
     threads = int(Path("/proc/loadavg").read_text().split()[3].split("/")[1])
