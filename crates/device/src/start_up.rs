@@ -27,8 +27,8 @@ pub(crate) struct StartUp {
     is_in_crowd: bool,
     /// When a link last came up to such a neighbour, once the starts are known to be staggered.
     last_link_at: Option<Duration>,
-    /// Whether the owner's head query waits at a kiosk or the gateway.
-    is_asking_for_head: bool,
+    /// Whether the owner's head query waits at a kiosk.
+    is_asking_kiosk: bool,
 }
 
 impl StartUp {
@@ -71,13 +71,13 @@ impl StartUp {
         self.is_in_crowd && self.last_link_at.is_some()
     }
 
-    pub fn note_head_query(&mut self, is_asking_for_head: bool) {
-        self.is_asking_for_head = is_asking_for_head;
+    pub fn note_head_query(&mut self, is_asking_kiosk: bool) {
+        self.is_asking_kiosk = is_asking_kiosk;
     }
 
-    /// Whether the owner waits for a stamp, together with such a crowd.
+    /// Whether the owner waits for her kiosk's stamp, together with such a crowd.
     pub fn awaits_stamp(&self) -> bool {
-        self.is_asking_for_head && self.was_staggered()
+        self.is_asking_kiosk && self.was_staggered()
     }
 
     /// Whether links to such neighbours keep coming.

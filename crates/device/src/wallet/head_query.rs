@@ -94,16 +94,6 @@ impl HeadQueries {
         self.lost_chain_flooded_at.iter_mut().chain(early_answer_at).for_each(postpone);
     }
 
-    /// Whether her first query towards the ledger is on its way: to her kiosk, or to the gateway if no kiosk is nearer.
-    fn awaits_stamp(&self, clock: &Clock) -> bool {
-        let Some(last) = self.last else { return false };
-        if !matches!(self.shortcut, HeadShortcut::Untried) {
-            return self.shortcut.is_pending();
-        }
-        let is_first = last.towards == Destination::Ledger && self.lacks_answer_from(Destination::Ledger);
-        is_first && last.repeats == 0 && !clock.expired(Timer::LongestQueue, last.at)
-    }
-
     fn lacks_answer_from(&self, destination: Destination) -> bool {
         self.answered_by.is_none_or(|best| destination < best)
     }
@@ -134,7 +124,7 @@ impl<D: Disk> Wallet<D> {
         self.count_early_answer(node, cx);
         self.flood_head_query(node, cx);
         let Some(account) = &self.account else { return };
-        cx.start_up.note_head_query(account.head_queries.awaits_stamp(&cx.clock) && !account.owner.has_signed());
+        cx.start_up.note_head_query(account.head_queries.shortcut.is_pending() && !account.owner.has_signed());
     }
 
     /// Asks, if her route claims a better node than any that has answered, if her last query has been closed, or if

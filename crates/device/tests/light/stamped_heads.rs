@@ -313,61 +313,6 @@ fn a_staggered_crowd_stays_with_a_kiosk_whose_stamp_is_late_and_sends_each_idle_
     assert_eq!((seen.stamped.get(), seen.routed.get(), watches.get()), (CROWD.len() + 1, 0, 1));
 }
 
-/// Counts the owner's queries, but for her head queries.
-fn count_watches(mesh: &mut Mesh) -> Rc<Cell<usize>> {
-    let watches = Rc::new(Cell::new(0));
-    let (counter, owner) = (watches.clone(), mesh.address(OWNER));
-    mesh.on_send = Box::new(move |from, _, message, _| {
-        if let Message::Light(Light::Query { query, .. }) = message
-            && query.question.asker == owner
-        {
-            counter.update(|count| count + usize::from(from == OWNER && !query.question.is_head_query()));
-        }
-    });
-    watches
-}
-
-/// An empty disk tells no balance until its node has the newest state root that any neighbour has shown.
-#[test]
-fn a_new_phone_in_a_staggered_crowd_does_not_poll_a_late_kiosk_for_a_state_root() {
-    let mut mesh = village_with(CROWD.len());
-    start_staggered(&mut mesh, MemoryDisk::default());
-    mesh.join(GATEWAY, WALKER);
-    mesh.pay(GATEWAY, WALKER, 5);
-    mesh.wait(10);
-    mesh.cut_off(WALKER);
-    watch(&mut mesh, |from, to, message| match message {
-        Message::Light(Light::Root(_)) if to != OWNER => None,
-        _ => keep_blocks_from_kiosk(from, to, keep_stamps_from_kiosk(from, to, message)?),
-    });
-    mesh.join(GATEWAY, ROAD);
-    mesh.wait(3);
-    let watches = count_watches(&mut mesh);
-    mesh.join(OWNER, WALKER);
-    mesh.wait(30);
-    assert_eq!(watches.get(), 0);
-}
-
-#[test]
-fn with_no_kiosk_an_idle_watch_waits_for_the_gateway_s_answer_to_the_head_query_for_30_s_at_most() {
-    let mut mesh = village_with(CROWD.len());
-    mesh.join(KIOSK, OWNER);
-    mesh.wait(10);
-    for wallet in CROWD.chain([OWNER]) {
-        mesh.cut_power(wallet);
-        CROWD.take_while(|earlier| *earlier != wallet).for_each(|earlier| mesh.join(wallet, earlier));
-        mesh.wait(3);
-    }
-    watch(&mut mesh, |_, to, message| match &message {
-        Message::Light(Light::Query { query, .. }) if to == GATEWAY && query.question.is_head_query() => None,
-        _ => Some(message),
-    });
-    let watches = count_watches(&mut mesh);
-    mesh.join(GATEWAY, OWNER);
-    mesh.throughout(25, |_| watches.get() == 0);
-    mesh.within(7, |_| watches.get() > 0);
-}
-
 #[test]
 fn an_old_disk_in_a_staggered_crowd_gets_past_a_silent_kiosk_and_does_not_sign_meanwhile() {
     let mut mesh = village_with(CROWD.len());
