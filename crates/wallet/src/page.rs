@@ -302,6 +302,11 @@ impl<'a> Page<'a> {
         }
     }
 
+    /// See [`Facts::may_have_refunded`].
+    pub fn may_have_refunded(&self) -> bool {
+        self.owner.readiness(&*self.view) != Readiness::Ready && self.owner.lacks_own_block(&*self.view)
+    }
+
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.owner.trace(&*self.view, send);
         // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better.
@@ -321,7 +326,7 @@ impl<'a> Page<'a> {
             is_counted,
             caught_up: self.view.is_caught_up(),
             may_have_claimed: may_lack_blocks && !state.claimed,
-            may_have_refunded: may_lack_blocks && self.owner.lacks_own_block(&*self.view),
+            may_have_refunded: self.may_have_refunded(),
             equivocation: self.view.is_disputed(),
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),

@@ -157,6 +157,7 @@ forward! {
     fn send_note(&mut self, note: Note) = wallet(node, cx);
 
     // wallet/requests/serving
+    fn sale(&self, request: RequestName) -> Option<&TillSale> = wallet();
     fn serve(&mut self, sends: &[BlockId], request: Option<RequestName>, screen: Hash, is_risky: bool)
         -> Result<Option<Served>, Refusal> = wallet(node, cx);
     fn unfinished_sale(&self, send: &BlockId) -> Option<&TillSale> = wallet();

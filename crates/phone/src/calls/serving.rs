@@ -51,11 +51,13 @@ pub struct UnfinishedSale {
 
 impl Phone {
     /// Call it before showing `accept` or `risky` for a request, with a random `screen` key that lasts as long as the screen.
-    /// Only the first key is told of no earlier answer, however often it asks.
+    /// Only the first key is told of no earlier answer, however often it asks. With no `amount`, that of [`Phone::open_sale`] counts.
     pub async fn serve_request(&self, key: &[u8], amount: Option<Amount>, screen: &[u8]) -> Result<Serving, Error> {
+        let name = RequestName::of_key(key);
+        let amount = amount.or(self.handle.with(move |device| device.sale(name)?.amount).await?);
         let sends = Vec::from_iter(self.open_request(key, amount).await?.payments.iter().map(|payment| payment.id));
         let till = Till::new(key, amount);
-        self.serve(sends, Some(till.name), screen, move |view, sends| Ok(till.add_up(view, sends)?.advice)).await
+        self.serve(sends, Some(name), screen, move |view, sends| Ok(till.add_up(view, sends)?.advice)).await
     }
 
     /// The same for a payment that is shown by itself. With `at_best_risky` the screen has a doubt of its own, as of an arrival.

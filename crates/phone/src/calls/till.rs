@@ -1,7 +1,8 @@
 //! A request that is open at the stall, and the payments that answer it.
 //!
 //! A payment counts towards a request if it is new and its note names that request, until the amount is reached. The owner
-//! may count any other new payment by hand. No clock plays a part.
+//! may count any other new payment by hand. No clock plays a part. Only money that the owner still has pays for a sale, and
+//! [`Till::paid_by`] alone adds that up.
 
 use kestrel_device::{Device, Income, Novelty, TillSale};
 use kestrel_lattice::{Amount, BlockId};
@@ -145,6 +146,27 @@ pub(super) struct Counted {
     pub advice: Option<Advice>,
 }
 
+/// What a sale's sum needs to know of one payment.
+#[derive(Clone, Copy)]
+struct Part {
+    cents: u64,
+    /// If it is rejected, the cents that were recovered.
+    recovered: Option<u64>,
+    is_refunded: bool,
+}
+
+impl From<&Income> for Part {
+    fn from(income: &Income) -> Self {
+        Self { cents: income.cents, recovered: income.recovered, is_refunded: income.is_refunded }
+    }
+}
+
+impl From<&HistoryEntry> for Part {
+    fn from(payment: &HistoryEntry) -> Self {
+        Self { cents: payment.amount, recovered: recovered(payment), is_refunded: payment.refund.is_some() }
+    }
+}
+
 impl Till {
     pub fn new(key: &[u8], amount: Option<Amount>) -> Self {
         Self { name: RequestName::of_key(key), asked: amount.map(Amount::cents) }
@@ -158,8 +180,7 @@ impl Till {
         numbers.sort_unstable();
         let payments = numbers.into_iter().map(|number| counted_payment(view, number));
         let payments = payments.collect::<Result<Vec<_>, _>>()?;
-        let kept = payments.iter().filter(|payment| payment.refund.is_none());
-        let paid = kept.fold(0, |paid, payment| self.add(paid, payment.amount, recovered(payment)));
+        let paid = self.paid_by(&payments);
         Ok(Counted { advice: self.advise(&payments, paid), payments, paid })
     }
 
@@ -167,12 +188,14 @@ impl Till {
         paid >= self.asked.unwrap_or(1)
     }
 
-    /// Adds a payment to what is paid. A rejected one for the whole sale is refused, and adds nothing.
-    fn add(self, paid: u64, cents: u64, recovered: Option<u64>) -> u64 {
-        match recovered {
-            Some(_) if self.is_reached_by(cents) => paid,
-            _ => paid.saturating_add(recovered.unwrap_or(cents)),
-        }
+    /// A refunded payment adds nothing. Nor does a rejected one for the whole sale, which is refused.
+    fn paid_by(self, parts: impl IntoIterator<Item = impl Into<Part>>) -> u64 {
+        let worth = |Part { cents, recovered, is_refunded }| match recovered {
+            _ if is_refunded => 0,
+            Some(_) if self.is_reached_by(cents) => 0,
+            _ => recovered.unwrap_or(cents),
+        };
+        parts.into_iter().map(|part| worth(part.into())).fold(0, u64::saturating_add)
     }
 
     /// Two customers may scan one code. The second payment is left uncounted, so that the next request points it out.
@@ -187,11 +210,11 @@ impl Till {
         let is_refused = counted.clone().any(|income| income.recovered.is_some() && self.is_reached_by(income.cents));
         let is_meant =
             |income: &Income| if income.repays_a_part { !is_refused } else { income.names == Some(self.name) };
-        let mut paid = counted.fold(0, |paid, income| self.add(paid, income.cents, income.recovered));
+        let mut paid = self.paid_by(counted);
         for income in incomes.iter().filter(|income| is_meant(income) && income.answered.is_none()) {
             if income.novelty == Novelty::New && !self.is_reached_by(paid) {
                 device.answer_request(self.name, &income.id);
-                paid = self.add(paid, income.cents, income.recovered);
+                paid = paid.saturating_add(self.paid_by([income]));
             }
         }
     }
@@ -206,7 +229,7 @@ impl Till {
             let may_be_early = Some(index) > last_sale && Some(income.cents) == self.asked;
             let may_matter = income.is_since_opening || income.names.is_some() || may_be_early;
             let is_grant = income.id.account == device.network().agency_address() && !income.is_since_opening;
-            if may_matter && income.answered.is_none() && !is_grant && !income.repays_a_part {
+            if may_matter && income.answered.is_none() && !is_grant && !income.repays_a_part && !income.is_refunded {
                 uncounted.push(income);
             }
         }
@@ -214,15 +237,16 @@ impl Till {
     }
 
     fn advise(self, payments: &[HistoryEntry], paid: u64) -> Option<Advice> {
+        let has_refund = payments.iter().any(|payment| payment.refund.is_some());
         if !self.is_reached_by(paid) {
-            let is_last_rejected = payments.last()?.stage == Stage::Rejected;
-            let is_undone = is_last_rejected || payments.iter().any(|payment| payment.refund.is_some());
+            let is_undone = has_refund || payments.last()?.stage == Stage::Rejected;
             return if is_undone && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
         }
         let is_given = |advice: &Advice| payments.iter().any(|payment| advice_on_part(payment) == Some(*advice));
         // If every part was rejected and made good, none has any advice, and the owner decides.
         let worst = [Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given).unwrap_or(Advice::Risky);
-        let is_other_amount = self.asked.is_some_and(|asked| asked != paid);
+        // With no amount, nothing shows that what a refund has left is the whole price.
+        let is_other_amount = self.asked.map_or(has_refund, |asked| asked != paid);
         Some(if is_other_amount && worst == Advice::Accept { Advice::Risky } else { worst })
     }
 }
@@ -231,7 +255,7 @@ impl Till {
 fn counted_payment(view: &View<'_>, number: u32) -> Result<HistoryEntry, Error> {
     let mut payment = view.payment(number)?;
     if payment.advice == Some(Advice::Earlier) {
-        payment.advice = Some(Advice::Accept);
+        payment.advice = Some(if view.page.may_have_refunded() { Advice::Wait } else { Advice::Accept });
     }
     Ok(payment)
 }

@@ -18,7 +18,7 @@ use super::history::no_such_payment;
 pub struct Screen {
     /// A random text of your own, of up to 128 bytes, that lasts as long as your screen does.
     screen: String,
-    /// For a request, the cents that are asked for, as when it was opened.
+    /// For a request, the cents that are asked for, as when it was opened. After `will_serve` it may be left out.
     amount: Option<u64>,
     /// For one payment, whether your screen has a doubt of its own, as of a request's arrival.
     #[serde(default)]

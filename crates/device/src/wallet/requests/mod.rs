@@ -48,6 +48,8 @@ pub struct Income {
     pub answered: Option<RequestName>,
     /// If it is rejected, the cents that were recovered.
     pub recovered: Option<u64>,
+    /// Whether the owner has given it back.
+    pub is_refunded: bool,
     /// Whether it makes good a rejected answer to the request.
     pub repays_a_part: bool,
     /// Whether it reached this disk after the request was opened.
@@ -174,7 +176,8 @@ impl<D: Disk> Wallet<D> {
         };
         let answered = self.notes.answered(&id);
         let recovered = if is_rejected { Some(entry.state.moved) } else { None };
-        Some(Income { id, cents: entry.cents, names, answered, recovered, repays_a_part, is_since_opening, novelty })
+        let (cents, is_refunded) = (entry.cents, owner.refund_of(view, &id).is_some());
+        Some(Income { id, cents, names, answered, recovered, is_refunded, repays_a_part, is_since_opening, novelty })
     }
 
     /// Makes a payment an answer to a request, if it is new and has answered no other. Says whether it is one now.

@@ -70,7 +70,8 @@ impl<D: Disk> Wallet<D> {
         if is_finished { None } else { Some(sale) }
     }
 
-    fn sale(&self, request: RequestName) -> Option<&TillSale> {
+    /// What a request was opened with, if its client said that it would call [`Wallet::serve`].
+    pub fn sale(&self, request: RequestName) -> Option<&TillSale> {
         self.requests.open.get(request)?.sale.as_ref()
     }
 }
