@@ -61,6 +61,19 @@ describe("the notice's pages", () => {
     assert.equal(lastDay, LAST_DAY);
   });
 
+  test("a page replaces another officer's new message only once it has said so", async (t) => {
+    const { rig, agency, desk } = await noticed(t);
+    await click(desk, /^Notice$/);
+    await desk.getByLabel(/^Message/).fill("Rice");
+    rig.run("notice --text Lentils --data net/agency");
+    await click(desk, "Send the notice");
+    await sees(desk, ".next-notice .note.bad", "Nothing was sent");
+    assert.equal((await agency.call("notice")).notice.text, "Lentils");
+    agree(desk);
+    await click(desk, "Send the notice");
+    await sees(desk, ".present-notice", "Rice");
+  });
+
   test("an inheritance shows no date of its payer's", async (t) => {
     const office = await noticed(t);
     const [old, heir] = await Promise.all(["old", "heir"].map((name) => enrolled(office, name)));

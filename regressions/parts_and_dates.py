@@ -2,6 +2,7 @@
 """What an independent test found in refunds of a part of a sale, in the dates that commands print, and in lists."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rigs.calendars import day
@@ -58,6 +59,41 @@ def repeated_round_names_a_day_that_its_grants_lack(binary: Path, trigger: bool)
         again = office.grants(file, "June", "--pay", "--due-on", day(3) if trigger else due)
         said = [line for line in (again.stdout + again.stderr).splitlines() if "spend them from" in line]
         return all(due in line for line in said), f"the grants are due on {due}, and the command says {said}"
+
+
+@case
+def new_day_for_paid_grants_is_taken_as_done(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Amina is paid ahead. The officer gives an earlier day and then today, or with no trigger the same day twice.
+    A newcomer can have the earlier day all the same, and that command can be repeated."""
+    with Programme(binary) as office:
+        file, newcomer = f"address,cents\n{register(office, 'amina')},5000\n", register(office, "bilal")
+        office.grant(["amina"], 5000, "June", "--due-on", due := day(30))
+        reruns = [
+            office.grants(file, "June", "--pay", "--due-on", it) for it in ([day(3), day(0)] if trigger else [due] * 2)
+        ]
+        is_well = all((it.returncode != 0) == trigger and due in it.stdout for it in reruns)
+        file += f"{newcomer},5000\n"
+        for _ in range(2):
+            need(lambda: office.grants(file, "June", "--pay", "--due-on", day(3)).returncode == 0, "round")
+        days = done(office, "POST grants/check?programme=June", file.encode()).json()["paid_due_on"]
+        return is_well and days == [day(3), due], f"{[it.stderr for it in reruns]}, and the grants are due on {days}"
+
+
+@case
+def notices_at_once_lose_a_change(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Three officers each change one field, with the trigger at the same time."""
+    with Programme(binary) as office, ThreadPoolExecutor(3 if trigger else 1) as pool:
+        office.ok("notice", "--currency", "BDT", "--time-zone", "UTC", "--data", "agency")
+        for turn in range(1, 6):
+            changes = {"text": f"Rice {turn}", "first_limit": turn * 100, "last_selling_day": day(30 + turn)}
+            commands = [
+                ("notice", f"--{name.replace('_', '-')}", value, "--data", "agency") for name, value in changes.items()
+            ]
+            failures = [it.stderr for it in pool.map(lambda words: office.run(*words), commands) if it.returncode != 0]
+            notice = done(office, "GET notice").json()["notice"]
+            if failures or notice | changes != notice:
+                return False, f"after {changes} the notice is {notice}. Failures: {failures}"
+        return True, "every change is kept"
 
 
 @case

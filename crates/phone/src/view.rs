@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_device::{Device, Lookup};
-use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_lattice::{Address, BlockId, FORWARDING_MINUTE, Verdict};
 use kestrel_proof::Flag;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, History, Stage};
@@ -208,7 +208,7 @@ pub struct HistoryEntry {
     pub refund: Option<BlockId>,
     /// Whether it is a final sale that the owner has not refunded. See `POST /v1/history/{id}/refund`.
     pub refundable: bool,
-    /// The payer's clock, in seconds since 1970. A mint has none.
+    /// The payer's clock, in seconds since 1970. A mint, a repayment and what the ledger forwards from a closed account have none.
     pub time: Option<u64>,
     /// Whether only the day of `time` is known, in UTC. The send is dated by the day, and this device lacks its note.
     pub day_only: bool,
@@ -456,7 +456,8 @@ impl<'a> View<'a> {
 
     /// The payer's clock, in seconds since 1970. For a send that is dated by the day, that is in its note.
     pub fn time_of(&self, row: &Row) -> Option<u64> {
-        let Some(day) = row.day else { return row.minute.map(|minute| u64::from(minute) * 60) };
+        let minute = row.minute.filter(|minute| *minute != FORWARDING_MINUTE);
+        let Some(day) = row.day else { return minute.map(|minute| u64::from(minute) * 60) };
         Some(self.device.note(&row.id).map_or(u64::from(day.start()) * 60, |note| note.time))
     }
 

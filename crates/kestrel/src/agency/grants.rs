@@ -131,9 +131,10 @@ fn print(plan: &Value) {
     }
     if let Some(day) = plan["due_on"].as_str() {
         println!("These grants are paid ahead. They cannot be withdrawn, and their owners can spend them from {day}.");
-        if number(&plan["paid"]["grants"]) > 0 {
-            println!("Those that are already paid keep their own day.");
-        }
+    }
+    let days = Vec::from_iter(list(&plan["paid_due_on"]).map(text));
+    if !days.is_empty() {
+        println!("Grants that were paid ahead keep their day. Their owners can spend them from {}.", days.join(" or "));
     }
     if plan["new_programme"] == true {
         println!("This name is not in the list of programmes yet. Paying adds it.");

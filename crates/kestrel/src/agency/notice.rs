@@ -6,8 +6,11 @@ use anyhow::{Result, bail};
 use reqwest::Method;
 use serde_json::{Map, Value, json};
 
-use crate::client::api::Api;
+use crate::client::api::{self, Api};
 use crate::client::words::{amount, text};
+
+/// Each try that fails is another officer's success.
+const MOST_TRIES: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let api = super::Node { data: args.data }.api()?;
-    print(&super::patiently(|| sign(&api, &changes))?["notice"]);
+    print(&sign_on_latest(&api, &changes)?["notice"]);
     println!("It is signed, and goes to every device by itself. A boat file takes it to a valley that is cut off.");
     Ok(())
 }
@@ -60,6 +63,18 @@ impl Args {
         ];
         fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
     }
+}
+
+/// Starts again if another officer's notice has come between reading the present one and signing.
+fn sign_on_latest(api: &Api, changes: &Map<String, Value>) -> Result<Value> {
+    let try_once = || super::patiently(|| sign(api, changes));
+    for _ in 1..MOST_TRIES {
+        match try_once() {
+            Err(error) if api::code(&error) == Some("notice-changed") => {}
+            outcome => return outcome,
+        }
+    }
+    try_once()
 }
 
 /// What is not changed stays as it is in the present notice.

@@ -93,17 +93,12 @@ pub(super) fn last_known(payment: &Value) -> String {
 
 /// When it arrived here, or else its payer's date.
 fn time(payment: &Value) -> String {
-    date(payment["arrived"].as_i64().or(signed_time(payment)))
-}
-
-/// A send with no date has zero, as when the ledger forwards a closed account's money.
-fn signed_time(payment: &Value) -> Option<i64> {
-    payment["time"].as_i64().filter(|seconds| *seconds > 0)
+    date(payment["arrived"].as_i64().or(payment["time"].as_i64()))
 }
 
 /// Its payer's date, if that is far from its arrival.
 fn payers_time(payment: &Value) -> Option<String> {
-    let (arrived, said) = (payment["arrived"].as_i64()?, signed_time(payment)?);
+    let (arrived, said) = (payment["arrived"].as_i64()?, payment["time"].as_i64()?);
     let hours = if payment["day_only"] == true { 25 } else { 1 };
     if arrived.abs_diff(said) > hours * 3600 { Some(date(Some(said))) } else { None }
 }

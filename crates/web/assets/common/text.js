@@ -70,8 +70,7 @@ export function when(seconds, isDayOnly = false) {
  */
 export function dateOf({ time, day_only: isDayOnly, arrived }) {
   if (typeof arrived === "number") return when(arrived);
-  // A send with no date has zero, as when the ledger forwards a closed account's money.
-  return time ? when(time, isDayOnly) : "";
+  return time === null ? "" : when(time, isDayOnly);
 }
 
 /**
@@ -81,7 +80,7 @@ export function dateOf({ time, day_only: isDayOnly, arrived }) {
  */
 export function dayOf({ time, day_only: isDayOnly, arrived }) {
   const seconds = arrived ?? time;
-  if (!seconds) return "";
+  if (seconds === null) return "";
   const timeZone = isDayOnly && typeof arrived !== "number" ? "UTC" : undefined;
   return new Date(seconds * 1000).toLocaleDateString(locale, { weekday: "long", day: "numeric", month: "long", timeZone });
 }
@@ -92,7 +91,7 @@ export function dayOf({ time, day_only: isDayOnly, arrived }) {
  * @returns {string}
  */
 export function payersDateOf({ time, day_only: isDayOnly, arrived }) {
-  if (typeof arrived !== "number" || !time || Math.abs(arrived - time) <= (isDayOnly ? 25 : 1) * 3600) return "";
+  if (typeof arrived !== "number" || time === null || Math.abs(arrived - time) <= (isDayOnly ? 25 : 1) * 3600) return "";
   const format = isDayOnly ? { timeZone: "UTC" } : { timeStyle: /** @type {const} */ ("short") };
   return t("payers-date", { time: new Date(time * 1000).toLocaleString(locale, { dateStyle: "medium", ...format }) });
 }

@@ -96,9 +96,9 @@ async function dryRun(round, outcome) {
 
 /**
  * How the file was read, and what looks like a mistake.
- * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, due_on: ?string, confirmed: {line: number, address: string, cents: number}[]}} plan
+ * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, due_on: ?string, paid_due_on?: string[], confirmed: {line: number, address: string, cents: number}[]}} plan
  */
-export function summary({ columns, amounts, warnings, strangers, confirmed, due_on: dueOn }) {
+export function summary({ columns, amounts, warnings, strangers, confirmed, due_on: dueOn, paid_due_on: paidDueOn = [] }) {
   const warning = ({ code, rows, lines, column }) => {
     const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
     return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
@@ -107,6 +107,7 @@ export function summary({ columns, amounts, warnings, strangers, confirmed, due_
     columns && h("p.soft", {}, t(columns.in_cents ? "read-cents" : "read-units", { address: columns.address, amount: columns.amount })),
     amounts && h("p.soft", {}, t("spread", { smallest: money(amounts.smallest), median: money(amounts.median), largest: money(amounts.largest) })),
     dueOn && note("care", "wait", t("round-paid-ahead", { day: calendarDay(dueOn) })),
+    paidDueOn.map((day) => note("plain", "wait", t("round-keeps-its-day", { day: calendarDay(day) }))),
     warnings.map(warning),
     strangers > 0 && note("care", "warning", t("warning-strangers", { count: count(strangers) })),
     confirmed.length > 0 && h("div.stack.confirmed", {},

@@ -78,16 +78,29 @@ function form(held, inBooks) {
     // Another officer may have sent a notice since. The fields that have not been edited here follow that one.
     const { notice: latest, shown } = await call("notice?to_change=true");
     const present = valuesOf(latest, inBooks);
+    let bothHaveChanged = false;
     for (const [name, input] of Object.entries(inputs)) {
       if (input.value === before[name]) input.value = present[name];
+      else if (present[name] !== before[name] && present[name] !== input.value) bothHaveChanged = true;
     }
     before = present;
+    const overtaken = note("bad", "warning", t("notice-overtaken"));
+    if (bothHaveChanged) return overtaken;
     const typed = Object.fromEntries(Object.entries(inputs).map(([name, input]) => [name, input.value.trim()]).filter(([, value]) => value));
     const cents = typed.first_limit && toCents(typed.first_limit);
     if (cents === null) return note("bad", "warning", t("problem-bad-amount"));
     if (!confirm(t("notice-confirm"))) return null;
-    await call("notice", { method: "PUT", body: { ...typed, first_limit: cents }, headers: { "Kestrel-Shown": shown } });
-    before = Object.fromEntries(Object.entries(inputs).map(([name, input]) => [name, input.value]));
+    try {
+      const signed = await call("notice", { method: "PUT", body: { ...typed, first_limit: cents }, headers: { "Kestrel-Shown": shown } });
+      before = valuesOf(signed.notice, inBooks);
+    } catch (error) {
+      if (/** @type {{code?: string}} */ (error).code === "notice-changed") return overtaken;
+      throw error;
+    }
+    // The node has tidied what was sent. A field that has been edited again meanwhile stays as it is.
+    for (const [name, input] of Object.entries(inputs)) {
+      if (input.value.trim() === (typed[name] ?? "")) input.value = before[name];
+    }
     return note("good", "yes", t("notice-signed"));
   });
   const fields = Object.entries(inputs).map(([name, input]) => field(t(`field-${name}`), input, t(`notice-hint-${name}`)));

@@ -63,6 +63,8 @@ pub(super) struct DryRun {
     due_on: Option<String>,
     /// What this programme has paid of it already.
     paid: Total,
+    /// The days of those that were paid ahead and are not due yet, the earliest first. No later call changes them.
+    paid_due_on: Vec<String>,
     /// The agency's balance, in cents, less what it has received that is not final, and what it owes stalls.
     reserve: u64,
     /// The rows that would not be paid, by line.
@@ -193,6 +195,7 @@ pub(super) async fn check(
             strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
             due: total(due.iter().copied()),
             paid: total(plan.paid.into_iter()),
+            paid_due_on: plan.paid_days.into_iter().flatten().collect(),
             reserve: console.reserve().await?,
             faults,
             confirmed,
@@ -275,6 +278,9 @@ async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut P
             "some rows have faults, so nothing was paid: correct them, or choose to skip them",
             "faults",
         ));
+    }
+    if terms.due_on.is_some() {
+        plan.check_day_applies()?;
     }
     require_reserve(console, plan).await?;
     if let Some(programme) = plan.programme.clone() {

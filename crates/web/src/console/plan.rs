@@ -36,6 +36,8 @@ pub(super) struct Plan {
     /// The kiosks' sends for which those rows would be held back, had a person not confirmed them.
     pub decided_kiosk_payments: Vec<BlockId>,
     pub paid: Vec<Amount>,
+    /// The days on which those fall due. None stands for any that are due already.
+    pub paid_days: BTreeSet<Option<String>>,
     /// By line. A row that is held back may have several.
     pub faults: Vec<(u64, Vec<Fault>)>,
     /// Every row, for the books.
@@ -76,6 +78,7 @@ impl Plan {
             despite_stop: BTreeSet::new(),
             decided_kiosk_payments: Vec::new(),
             paid: Vec::new(),
+            paid_days: BTreeSet::new(),
             rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
             faults: faults.into_iter().map(|(line, fault)| (line, vec![fault])).collect(),
             warnings,
@@ -110,6 +113,19 @@ impl Plan {
         }
     }
 
+    /// Refuses a day that would reach no grant, since those that are signed keep theirs.
+    pub fn check_day_applies(&self) -> Result<(), Problem> {
+        let day = self.due_on.clone().filter(|(date, _)| *date > minute()).map(|(_, day)| day);
+        if !self.due.is_empty() || self.paid_days.is_empty() || self.paid_days.contains(&day) {
+            return Ok(());
+        }
+        let days = Vec::from_iter(self.paid_days.iter().map(|day| day.as_deref().unwrap_or("now"))).join(" or ");
+        Err(refuse(
+            format!("these grants are paid already, and their day cannot change: they are due {days}"),
+            "due-day-fixed",
+        ))
+    }
+
     /// Leaves out what is due on any other line. Returns how many of these lines are neither paid nor due.
     pub fn keep_to(&mut self, lines: &BTreeSet<u64>) -> usize {
         let due = self.due_lines.iter().copied().zip(self.due.iter().copied());
@@ -122,17 +138,25 @@ impl Plan {
     }
 
     async fn add(&mut self, console: &Console, mut judge: Judge) -> Result<(), Problem> {
-        let mut due = Vec::new();
+        let (mut due, mut paid_dates) = (Vec::new(), BTreeSet::new());
         while let Some(slice) = judge.next_slice(console, |_, outcome| outcome).await? {
             for (grant, outcome) in slice {
                 match outcome {
-                    Outcome::Paid(_) => self.paid.push(grant.amount),
+                    Outcome::Paid(payment) => {
+                        self.paid.push(grant.amount);
+                        // A grant for a send is due at once, whatever day is given.
+                        if payment.for_send.is_none() {
+                            paid_dates.insert(payment.due.filter(|date| *date > judge.round.minute));
+                        }
+                    }
                     Outcome::Due(order) => due.push((grant.line, order)),
                     _ => self.faults.push((grant.line, outcome.faults().to_vec())),
                 }
                 self.rows.push(RoundRow::judged(grant, &outcome));
             }
         }
+        let zone = console.handle.with(|device| days::time_zone(device)).await?;
+        self.paid_days = paid_dates.into_iter().map(|date| date.map(|date| day_of(date, &zone))).collect();
         // Grants with the same name go together, since a bundle then codes that name once.
         due.sort_unstable_by_key(|(line, due)| (due.name.ordinal, due.name.approved, *line));
         (self.due_lines, self.due) = due.into_iter().unzip();

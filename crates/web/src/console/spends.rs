@@ -246,7 +246,9 @@ impl Branch {
         };
         let (to, cents, time) = match record.body {
             LocalBody::Send { to, amount, minute } => {
-                (Some(lattice.address(to).to_string()), Some(amount.cents()), Some(60 * u64::from(minute)))
+                let time =
+                    if minute == kestrel_lattice::FORWARDING_MINUTE { None } else { Some(60 * u64::from(minute)) };
+                (Some(lattice.address(to).to_string()), Some(amount.cents()), time)
             }
             _ => (None, None, None),
         };
