@@ -167,6 +167,15 @@ impl World {
         }
     }
 
+    pub fn send_liars_away(&mut self) {
+        for edge in 0..self.edges.len() {
+            if self.edges[edge].ends.iter().any(|end| self.plan.liar(*end).is_some()) {
+                self.edges[edge].is_in_range = false;
+                self.hang_up(edge);
+            }
+        }
+    }
+
     /// Gives every honest host a path of honest hosts to every other. Unless the plan scatters the full nodes, they get
     /// paths to each other that pass through no light wallet.
     pub fn connect_mesh(&mut self) {

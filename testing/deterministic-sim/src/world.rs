@@ -16,7 +16,7 @@ use crate::light::Overheard;
 use crate::net::Edge;
 use crate::plan::Plan;
 use crate::random::Random;
-use crate::{Checked, Coverage, Event};
+use crate::{Checked, Coverage, Event, Violation};
 
 type Task = Box<dyn FnOnce(&mut World) -> Checked>;
 
@@ -29,6 +29,8 @@ pub struct World {
     pub fixture: Fixture,
     pub now: Duration,
     pub is_healed: bool,
+    /// What was still undone when the time to settle ran out. The run has then failed, and goes on only to say how badly.
+    pub overdue: Option<Violation>,
     pub hosts: Vec<Host>,
     pub edges: Vec<Edge>,
     /// The cheats, and then their accomplices.
@@ -75,6 +77,7 @@ impl World {
             replicas: Replicas::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
             is_healed: false,
+            overdue: None,
             last_copies: Vec::new(),
             overheard: Overheard::default(),
             oracle: Oracle::default(),

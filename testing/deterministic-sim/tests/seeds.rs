@@ -3,7 +3,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, SCENES, run, sweep};
+use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, SCENES, SETTLED_LATE, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
@@ -59,16 +59,19 @@ fn replay(seed: u64) {
     assert_eq!(run(seed, false).violation, None);
 }
 
-/// The seed of an open bug. It may pass for the same reason, so it is listed in `regressions/expected-failures.txt`, and
-/// never marked `should_panic`. It may fail only with that bug's messages.
-#[allow(dead_code, reason = "at times no seed is open")]
-fn replay_open(seed: u64, messages: &[&str]) {
-    let failure = run(seed, false).violation.map(|violation| violation.to_string());
-    assert!(
-        failure.as_ref().is_none_or(|it| messages.iter().any(|message| it.contains(message))),
-        "seed {seed} fails in another way: {failure:?}"
-    );
-    known_bugs::assert_unless_listed(failure.is_none(), format!("seed {seed} {}", failure.unwrap_or_default()));
+/// The seeds of an open bug. They may pass for the same reason, so their test is listed in `regressions/expected-failures.txt`,
+/// and never marked `should_panic`. They may fail only with messages of that bug.
+fn replay_open(seeds: &[u64], is_of_bug: impl Fn(&str) -> bool) {
+    let failures = sweep(seeds.iter().copied(), seeds.len(), usize::MAX).failures;
+    for (seed, failure) in &failures {
+        assert!(is_of_bug(&failure.to_string()), "seed {seed} fails in another way: {failure}");
+    }
+    known_bugs::assert_unless_listed(failures.is_empty(), format!("{failures:?}"));
+}
+
+/// The same for a bug that only costs time. Each seed must settle when it is given longer.
+fn replay_slow(seeds: &[u64], messages: &[&str]) {
+    replay_open(seeds, |failure| failure.contains(SETTLED_LATE) && messages.iter().any(|it| failure.contains(it)));
 }
 
 /// Directed: `a_light_heir_who_has_spent_her_inheritance…` in `device/tests/closing.rs`.
@@ -107,18 +110,22 @@ fn the_seed_that_once_showed_a_late_offer_keeps_the_promises() {
     replay(144115196495932563);
 }
 
-/// Her repayment of a loser is anchored a second after her flag, and the gateway is sent no later standing. Not traced.
+/// The ledger has forced the repayment while an earlier income's source was withheld, and the wallet does not pay it again.
 #[test]
-fn an_owner_who_repays_just_after_she_is_flagged_is_cleared() {
-    replay_open(3000000090, &["solvent owner: Some(Arrears)"]);
+fn an_owner_whose_repayment_was_forced_is_cleared() {
+    replay_open(&[3061003002], |failure| failure.contains("solvent owner: Some(Arrears)"));
+}
+
+/// Gossip fills a gap before the answer for it comes, so that peer is not asked for the next gap for five minutes.
+#[test]
+fn a_roll_up_s_gap_is_filled_in_five_minutes() {
+    replay_slow(&[72057594098938953], &["lacks the checkpoints of a roll-up"]);
 }
 
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
-    for seed in [8420050345, 1152921513026942219, 1152921513026936462, 8420102383] {
-        replay_open(seed, &SOMEBODY_IS_BEHIND);
-    }
+    replay_slow(&[8420050345, 1152921513026942219, 1152921513026936462, 8420102383], &SOMEBODY_IS_BEHIND);
 }
 
 /// How a device that is still behind in such a mesh has shown. Any change of timing picks another of these.
@@ -141,7 +148,7 @@ const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
 /// In a line of 29 with a lying relay, queries queue for a minute, and a light wallet is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(5449078041564, &LIGHT_WALLET_IS_BEHIND);
+    replay_slow(&[5449078041564], &LIGHT_WALLET_IS_BEHIND);
 }
 
 /// In a slow line of 27, a wallet is still fetching leaves after 300 s. Or the ledger has signed nothing by then, since a cheat who
@@ -149,7 +156,8 @@ fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
 /// name in `device/tests/light/slow_answers.rs` always shows the first.
 #[test]
 fn a_long_slow_line_settles_in_five_minutes() {
-    replay_open(91005322, &[&LIGHT_WALLET_IS_BEHIND[..], &["is still applied (provisional"]].concat());
+    let is_slow = |failure: &str| LIGHT_WALLET_IS_BEHIND.iter().any(|message| failure.contains(message));
+    replay_open(&[91005322], |failure| is_slow(failure) || failure.contains("is still applied (provisional"));
 }
 
 /// Directed: `a_lost_payment_that_her_stand_in_has_forgotten…` in `device/tests/light/stand_in_attacks.rs`.
