@@ -159,6 +159,7 @@ These twelve decisions shape everything else.
 | | [payees-word](payees-word.md) | A payee discharges or waives a loser, and the agency can overrule a discharge. |
 | | [undecided-losses](undecided-losses.md) | An upgrade writes no loss off until a person says so. |
 | | [three-seeds-about-debts](three-seeds-about-debts.md) | An heir pays from final money, and the ledger clears a fork that it cannot hold. |
+| | [last-sweep](last-sweep.md) | The failures of the last sweep of fresh seeds, and their causes. |
 | | [repaid-at-the-stall](repaid-at-the-stall.md) | A withheld repayment ends no loss and no sale, a recovered part counts, and the checkers judge discharges. |
 | | [sale-of-unknown-size](sale-of-unknown-size.md) | A receive that has come back without its send makes new provisional payments Risky. |
 | | [retry-without-its-payer](retry-without-its-payer.md) | A payee can tell a retry by a seal, while its payer is away. |

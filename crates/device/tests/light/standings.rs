@@ -337,6 +337,31 @@ fn a_ledger_signs_no_standing_again_after_a_restart_and_all_of_them_after_a_rest
 }
 
 /// The payer has a harmless fork, and then a debt that only a walker and the stall know of. The ledger is restored.
+/// A ledger that lacks the loser cannot tell this from the next test's cheat.
+#[test]
+#[should_panic(expected = "the payer is still in arrears")]
+fn repayment_clears_a_payer_whose_loser_is_on_no_disk() {
+    let mut mesh = town('l');
+    let winner = mesh.town.send(PAYER, STALL, 1);
+    settle(&mut mesh);
+    let (lost, fixture) = (BlockId { hash: Default::default(), ..winner }, &mesh.town.fixture);
+    let arrears = Finding::new(winner, mesh.town.lattice.last_checkpoint().0, Some(Flag::Arrears));
+    let arrears = Finding { is_forked: true, unpaid: Some(Box::new(lost)), ..arrears };
+    let standing = AccountStanding::sign(&fixture.network, &fixture.ledger, arrears);
+    let message = Message::from(StandingMessage::of(&fixture.network, vec![standing]));
+    let (peer, now) = (mesh.link_between(LEDGER, GATEWAY), mesh.uptime(GATEWAY));
+    mesh[GATEWAY].receive(peer, &message.encode(), now);
+    let now = mesh.uptime(LEDGER);
+    mesh[LEDGER].receive(peer, &message.encode(), now);
+    mesh.within(5, |mesh| [LEDGER, STALL].map(|node| flag(mesh, node, PAYER)) == [Some(Flag::Arrears); 2]);
+
+    let repayment = repay(&mut mesh, lost, 300);
+    settle(&mut mesh);
+    assert!(mesh.is_final(LEDGER, &repayment));
+    mesh.wait(300);
+    assert!(flag(&mesh, STALL, PAYER).is_none(), "the payer is still in arrears");
+}
+
 #[test]
 fn a_restored_ledger_that_lacks_a_loser_does_not_clear_its_payer() {
     for has_standings in [true, false] {

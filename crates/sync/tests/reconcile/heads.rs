@@ -112,3 +112,19 @@ fn a_list_that_is_cut_short_ends_no_dispute() {
     ends[0].set_merging(false);
     assert!(ends[0].review_disputes() && ends[0].is_in_dispute(Ref(100)));
 }
+
+/// Two ledger processes have one key, so the second's backlog is taken for a later description of the first's.
+#[test]
+#[should_panic(expected = "the first backlog has been forgotten")]
+fn backlog_of_one_ledger_process_outlasts_the_other_s() {
+    let mut world = World::new(3);
+    let mut ends = halves(&mut world, 100);
+    describe(&mut ends, &mut world, None, |_| {});
+    world.offer(&mut ends[0], [100]);
+    assert!(ends[0].is_in_dispute(Ref(100)));
+
+    let others = world.trade(50..100, 2000, 0.0);
+    ends[1] = world.device((0..=100).chain(others));
+    describe(&mut ends, &mut world, None, |_| {});
+    assert!(ends[0].is_in_dispute(Ref(100)), "the first backlog has been forgotten");
+}
