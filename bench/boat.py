@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
 """A valley's week crosses to town in a boat file, and the answer comes back. No link joins them.
 
-    boat.py KESTREL [--seed N] [--scale F] [--villages N] [--days N] [--town PAYMENTS]
+    boat.py KESTREL [--seed N] [--scale F] [--villages N] [--days N] [--town PAYMENTS] [--folder DIR]
 
 In one of the economy's 60 villages, 6,667 people make five payments a day each, and a kiosk records every household.
 The rest of the 400,000 make --town payments meanwhile. The kiosk writes its file, the agency's node reads and settles
 it over an unshaped uplink, and the kiosk reads the answer. Each step is timed, with the longest wait for its node.
 Prints one line of JSON; exits 1 on a wrong answer.
+With --folder, a first call only forges the network there, and each later call measures a copy of that.
 """
 
 import argparse
 import csv
 import json
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -78,12 +80,17 @@ def visit(node: rig.Node, stick: Path) -> dict[str, float]:
     return figures
 
 
+def prepare(args: argparse.Namespace, folder: Path) -> None:
+    people = write_trace(folder / "trace.csv", args)
+    spare = 1 + max(max(row[1:3]) for row in merge.read_trace(folder / "trace.csv"))
+    rig.forge(args.kestrel, folder / "trace.csv", folder / "forged", [spare, *people], ["--settled-all"], [0, spare])
+    (folder / "valley.json").write_text(json.dumps([args.seed, spare, people]))
+
+
 def measure(args: argparse.Namespace, scratch: Path) -> dict[str, object]:
-    trace, forged, stick = scratch / "trace.csv", scratch / "forged", scratch / "stick"
-    people = write_trace(trace, args)
-    rows = merge.read_trace(trace)
-    spare = 1 + max(max(row[1:3]) for row in rows)
-    addresses = rig.forge(args.kestrel, trace, forged, [spare, *people], ["--settled-all"], certified=[0, spare])
+    forged, stick = scratch / "forged", scratch / "stick"
+    seed, spare, people = json.loads((scratch / "valley.json").read_text())
+    rows, addresses = merge.read_trace(scratch / "trace.csv"), rig.addresses(forged)
     network, key = ("--network", forged / "network.json"), forged / "keys" / f"{spare}.key"
     public = run(args.kestrel, "key", "public", "--key", key)
     certificate = run(args.kestrel, "certify", public, *network, "--key", forged / "keys" / "0.key")
@@ -106,7 +113,7 @@ def measure(args: argparse.Namespace, scratch: Path) -> dict[str, object]:
         rig.wait_for(is_town_settled, 1800, "finality in town")
         stick.mkdir()
         valley = kiosk.status()["provisional"]
-        figures: dict[str, object] = {"seed": args.seed, "people": len(people), "blocks": valley}
+        figures: dict[str, object] = {"seed": seed, "people": len(people), "blocks": valley}
         figures["write"] = visit(kiosk, stick)
         figures["read"] = visit(agency, stick)
         began = time.monotonic()
@@ -137,5 +144,15 @@ if __name__ == "__main__":
     cli.add_argument("--villages", type=int, default=1, help="with --scale 0.02, 50 have as many people")
     cli.add_argument("--days", type=int, default=7)
     cli.add_argument("--town", type=int, default=100_000)
+    cli.add_argument("--folder", type=Path)
+    options = cli.parse_args()
+    if options.folder and not options.folder.exists():
+        options.folder.mkdir()
+        prepare(options, options.folder)
+        sys.exit()
     with tempfile.TemporaryDirectory(prefix="kestrel-boat-") as folder:
-        print(json.dumps(measure(cli.parse_args(), Path(folder))))
+        if options.folder:
+            shutil.copytree(options.folder, folder, dirs_exist_ok=True)
+        else:
+            prepare(options, Path(folder))
+        print(json.dumps(measure(options, Path(folder))))

@@ -2,10 +2,11 @@
 """Time every call of the agency's console on a forged network with a full register.
 
     cargo build --release --bin kestrel --example fill_books
-    console.py KESTREL FILL_BOOKS HOUSEHOLDS
+    console.py KESTREL FILL_BOOKS HOUSEHOLDS [FOLDER]
 
 Every account has had a grant and has made a payment, and one in forty has handed money in. A round is then paid.
 It prints each call's worst time of three, and exits with 1 if a page took over a second or an answer was wrong.
+With FOLDER, a first call only prepares the network there, and each later call measures a copy of that.
 """
 
 import csv
@@ -13,6 +14,7 @@ import datetime
 import json
 import random
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -58,6 +60,7 @@ class Office:
             answered: bytes = answer.read()
         if label:
             self.seconds[label] = max(self.seconds.get(label, 0), round(time.monotonic() - began, 3))
+            print("not yet checked:", label, self.seconds[label], file=sys.stderr, flush=True)
         return answered
 
     def ask(self, path: str, body: object = None, label: str | None = None) -> Any:
@@ -92,6 +95,10 @@ def forge(kestrel: str, folder: Path, households: int) -> list[str]:
         trace.writelines(f"120,all,{stall},0,2000,1\n" for stall in range(1, stalls + 1))
     flags = ["--keys", "0", "--certify", "0", "--settled-all"]
     subprocess.run([kestrel, "forge", trace.name, folder, *flags], check=True, stdout=subprocess.DEVNULL)
+    return addresses_in(folder)
+
+
+def addresses_in(folder: Path) -> list[str]:
     with open(folder / "accounts.csv") as accounts:
         return [row["address"] for row in csv.DictReader(accounts)]
 
@@ -131,11 +138,12 @@ def measure_register(office: Office, addresses: list[str]) -> dict[str, bool]:
     office.call("erasures", {"accounts": addresses[-1:]}, "erasing one household")
     erased = office.ask("erasures", {"accounts": addresses[-201:-1]}, "erasing 200")
     imported = office.ask("households", page, "reading 250 records")
-    office.call(f"households/{addresses[-202]}/decision", {"pay": False}, "a decision")
+    decisions = [office.ask(f"households/{it}/decision", {"pay": False}, "a decision") for it in addresses[-204:-201]]
     return {
         "the names": len(names) == 200 and names[addresses[-1]]["name"] == leaver["name"],
         "the erasures": (erased["erased"], erased["wiped"]) == (201, True),
         "the erased number": all(leaver["phone"].encode() not in it.read_bytes() for it in office.books()),
+        "the decisions": all(it["household"]["status"] == "excluded" for it in decisions),
         "the page": imported["added"] == 250,
     }
 
@@ -196,14 +204,26 @@ def measure(office: Office, addresses: list[str]) -> list[str]:
     return [what for what, is_right in checks.items() if not is_right]
 
 
+def prepare(kestrel: str, fill_books: str, folder: Path, households: int) -> None:
+    agency, *addresses = forge(kestrel, folder, households)
+    subprocess.run([fill_books, folder / "all", agency], input="\n".join(addresses), text=True, check=True)
+
+
 def main() -> None:
-    if len(sys.argv) != 4:
+    if len(sys.argv) not in (4, 5):
         sys.exit(__doc__)
     kestrel, fill_books = (str(Path(program).resolve()) for program in sys.argv[1:3])
+    prepared = Path(sys.argv[4]).resolve() if sys.argv[4:] else None
+    if prepared and not prepared.exists():
+        prepared.mkdir()
+        return prepare(kestrel, fill_books, prepared / "net", int(sys.argv[3]))
     with tempfile.TemporaryDirectory(prefix="kestrel-office-") as scratch:
         office = Office(kestrel, Path(scratch) / "net")
-        agency, *addresses = forge(kestrel, office.folder, int(sys.argv[3]))
-        subprocess.run([fill_books, office.folder / "all", agency], input="\n".join(addresses), text=True, check=True)
+        if prepared:
+            shutil.copytree(prepared / "net", office.folder)
+        else:
+            prepare(kestrel, fill_books, office.folder, int(sys.argv[3]))
+        addresses = addresses_in(office.folder)[1:]
         try:
             wrong = measure(office, addresses)
         finally:
