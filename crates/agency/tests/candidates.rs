@@ -95,7 +95,7 @@ fn deriving_what_each_change_touches_gives_what_deriving_all_does() {
         for step in 0..80 {
             let [one, other] = [0; 2].map(|_| rng.random_range(0..HOUSEHOLDS));
             // The books refuse some of these, as for an account that is erased or has no record.
-            match rng.random_range(0..9) {
+            match rng.random_range(0..11) {
                 0 => _ = books.correct(&account(one), invent_sparse(rng), (agency, 90)),
                 1..=3 => _ = books.decide(&account(one), rng.random(), 90),
                 4 => _ = books.accounts_to_erase(&[account(one)]).and_then(|it| books.erase(&it, &[].into(), 90)),
@@ -105,6 +105,11 @@ fn deriving_what_each_change_touches_gives_what_deriving_all_does() {
                 }
                 6 if one < other => _ = closings.insert(account(one), rng.random::<bool>().then(|| account(other))),
                 7 if rng.random() => _ = closings.pop_first(),
+                8 | 9 => {
+                    if let Some((closed, Some(heir))) = closings.iter().choose(rng) {
+                        _ = books.say_same_household(closed, heir, rng.random(), 90);
+                    }
+                }
                 _ => {
                     offices.enrol(one, rng.random_range(0..90), invent_sparse(rng));
                     offices.fetch();
