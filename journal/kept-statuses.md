@@ -42,4 +42,4 @@ The links are rough keys, heirs, the twins in decisions, and matches with tombst
 
 Rewriting the file of 530 MB took 4.6 to 6.9 s, and 11 s at the higher load. That is now most of an erasure. [The final figures](../docs/performance.md#settlement-and-other-aims) are of a release build.
 
-Eight faults were planted in turn, and those tests caught six. They missed the loss of the link to a decision's twins, and a change in whether two accounts are merged and in nothing else. So those two rest on reading alone.
+Eight faults were planted in turn, and those tests caught six. A further kind of step then caught the seventh. They still miss the loss of the link to a decision's twins, which rests on reading alone.
