@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
-"""Enrol and erase households at two kiosks while they, the agency and the ledger fail. It judges P188 to P190.
+"""Enrol and erase households at two kiosks while they, the agency and the ledger fail.
 
     history_office.py KESTREL SEED SECONDS
 
-Nobody carries a list. A node is killed or paused, or its books go back to an old copy once the other end has all that
-clients were told. It prints what it found and a line of JSON, and exits 1 if something was wrong.
+Nobody carries a list. A node is killed or paused or loses power, or its books go back to an old copy once the other end
+has all that clients were told. The books are backed up meanwhile, and in the end restored. It judges P188 to P190
+and P223, prints what it found and a line of JSON, and exits 1 if something was wrong. TMPDIR must be on a tmpfs.
 """
 
 import contextlib
+import copy
+import http.client
 import itertools
 import json
 import random
@@ -24,7 +27,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "regressions"))
-from rigs.console import call, done
+import guards
+import lost_writes
+from rigs import console
+from rigs.console import done
 from rigs.programme import Programme
 from rigs.waiting import poll
 
@@ -38,15 +44,53 @@ class Household(NamedTuple):
     record: bytes  # as its kiosk has encrypted it
 
 
+class Office(Programme):
+    """Each node has a disk that can lose its unsynced writes."""
+
+    def __init__(self, binary: str) -> None:
+        super().__init__(binary)
+        self.disks: dict[str, lost_writes.Disk] = {}
+
+    def start(
+        self, name: str, *flags: str, uplink: bool = False, near: str | None = None, answers: str = "status"
+    ) -> None:
+        if name not in self.disks:
+            library, data = self.dir / "lost-writes.so", self.dir / name
+            if not library.exists():
+                lost_writes.build(self.dir)
+            files = [data, self.dir / f"{name}.key*"]
+            self.disks[name] = lost_writes.Disk(library, self.binary, self.dir / f"synced-{name}", files)
+            self.disks[name].sync_all()
+        # Other threads run commands meanwhile, so only a copy of this object names the launcher.
+        launching = copy.copy(self)
+        launching.binary = str(self.disks[name].launcher)
+        Programme.start(launching, name, *flags, uplink=uplink, near=near, answers=answers)
+
+    def get(self, name: str, path: str) -> Any:
+        answer = call(self, f"GET {path}", at=name)
+        return answer.json() if answer.status == 200 else {}
+
+
+def call(office: Programme, line: str, body: object = None, at: str = "agency") -> console.Answer:
+    """A power cut can take or garble the files that say where a node listens."""
+    try:
+        return console.call(office, line, body, at)
+    except (OSError, ValueError, http.client.HTTPException):
+        return console.Answer(0, b"")
+
+
 class Trial:
-    def __init__(self, office: Programme, seed: int) -> None:
+    def __init__(self, office: Office, seed: int) -> None:
         self.office, self.seed, self.numbers = office, seed, itertools.count()
         self.enrolled: dict[str, Household] = {}
         self.asked_to_erase: set[str] = set()
         self.erased: set[str] = set()
         self.counts: Counter[str] = Counter()
         self.found: list[str] = []
+        # Whom the agency showed, and had erased, before its last backup began.
+        self.backed_up: tuple[set[str], set[str]] | None = None
         self.is_over, self.enrolling, self.erasing = threading.Event(), threading.Lock(), threading.Lock()
+        self.backing_up = threading.Lock()
 
     def repeat(self, step: Callable[[random.Random], None], mean_gap_s: float) -> None:
         rng = random.Random(f"{step.__name__} {self.seed}")
@@ -85,6 +129,51 @@ class Trial:
         call(self.office, "POST enrolments/fetch", {})
         call(self.office, "GET kiosks")
 
+    def back_up(self, rng: random.Random) -> None:
+        """Into a new folder, since books that have gone back rightly do not replace a later backup."""
+        erased, recent = self.erased.copy(), list(self.enrolled.copy())[-30:]
+        with self.backing_up:
+            shown = {address for address in recent if self.household(address)}
+            folder = self.office.dir / f"backup-{rng.random()}"
+            failed = self.office.run("backup", folder, "--data", "agency").returncode
+        self.counts["backup refused" if failed else "backup"] += 1
+        if not failed:
+            shutil.rmtree(self.office.dir / "backup", ignore_errors=True)
+            folder.rename(self.office.dir / "backup")
+            self.backed_up = shown, erased
+
+    def check_backup(self) -> None:
+        """The books are lost while no kiosk can give them back."""
+        if not self.backed_up:
+            return self.found.append("P223 no backup was made")
+        self.office.kill("agency", *KIOSKS)
+        for file in self.books("agency"):
+            file.unlink()
+        self.office.disks["agency"].sync_all()
+        self.start("agency")
+        restored = poll(lambda: self.office.run("restore", "backup", "--data", "agency"), lambda it: not it.returncode)
+        if restored.returncode:
+            return self.found.append(f"P223 the backup cannot be restored: {restored.stderr}")
+        shown, erased = self.backed_up
+        for address in shown | erased:
+            known = done(self.office, f"GET households/{address}").json().get("household") or {}
+            is_named = self.enrolled[address].name in json.dumps(known)
+            if is_named if address in erased else not is_named and address not in self.asked_to_erase:
+                self.found.append(f"P223 the restored books show {address} as {known}")
+            self.counts["restored households"] += 1
+
+    def cut_power(self, name: str, rng: random.Random) -> None:
+        self.office.processes[name].kill()
+        self.office.processes.pop(name).wait()
+        with self.enrolling, self.erasing:
+            self.counts["files that lost writes"] += self.office.disks[name].cut_power(rng).total()
+            erased = self.erased.copy()
+        guards.note_stop(self.office.dir / name)
+        self.start(name)
+        for address in erased if name == "agency" else ():
+            if self.enrolled[address].name in json.dumps(self.household(address)):
+                self.found.append(f"P189 a power cut has brought back {address}")
+
     def household(self, address: str) -> Any:
         return self.office.get("agency", f"households/{address}").get("household") or {}
 
@@ -117,13 +206,15 @@ class Trial:
 
     def harm(self, rng: random.Random) -> None:
         name = rng.choice(("agency", "agency", "ledger", *KIOSKS))
-        how = rng.choice(("kill", "kill", "kill", "pause", "pause", "old"))
-        if how == "pause":
+        how = rng.choice(("kill", "kill", "kill", "power", "power", "power", "pause", "pause", "old"))
+        if how == "power":
+            self.cut_power(name, rng)
+        elif how == "pause":
             self.office.processes[name].send_signal(signal.SIGSTOP)
             time.sleep(rng.uniform(0, 8))
             self.office.processes[name].send_signal(signal.SIGCONT)
         elif how == "old" and name == "agency" and (self.office.dir / f"old-{name}").exists():
-            with self.enrolling, self.erasing:
+            with self.enrolling, self.erasing, self.backing_up:
                 self.agree()
                 self.go_back(name)
                 self.agree()
@@ -141,6 +232,7 @@ class Trial:
         for file in self.books(name):
             file.unlink()
         shutil.copytree(self.office.dir / f"old-{name}", self.office.dir / name, dirs_exist_ok=True)
+        self.office.disks[name].sync_all()
         self.start(name)
 
     def search_disks(self, when: str) -> None:
@@ -169,7 +261,7 @@ class Trial:
 
     def play(self, seconds: float) -> None:
         self.office.kiosk("ford")
-        steps = [(self.enrol, 0.3), (self.erase, 1.5), (self.watch, 1), (self.harm, 3)]
+        steps = [(self.enrol, 0.3), (self.erase, 1.5), (self.watch, 1), (self.harm, 3), (self.back_up, 5)]
         with ThreadPoolExecutor(len(steps)) as pool:
             running = [pool.submit(self.repeat, *step) for step in steps]
             time.sleep(seconds)
@@ -187,12 +279,13 @@ class Trial:
         time.sleep(15)  # for its next answer
         self.agree()
         self.search_disks("after the kiosks' old disks")
+        self.check_backup()
 
 
 def main() -> None:
     if len(sys.argv) != 4:
         sys.exit(__doc__)
-    with Programme(sys.argv[1]) as office:
+    with Office(sys.argv[1]) as office:
         trial = Trial(office, int(sys.argv[2]))
         trial.play(float(sys.argv[3]))
     print(*trial.found, json.dumps(dict(sorted(trial.counts.items()))), sep="\n")

@@ -3,15 +3,20 @@
 
     history_stalls.py run KESTREL DIR [--seed N] [--seconds S] [--mesh ...] [--faults ...]   record into DIR, and judge
     history_stalls.py judge DIR                                                              judge that record again
+    history_stalls.py doctor DIR                                                             plant lies, to be caught
 
-The agency runs too, and is killed and given old and empty disks. Of history.py's checks it makes those that need no
-list of orders: the ledger, the dumps, forks and processes. Each command exits 1 if it finds something wrong.
+The agency runs too, and is killed, loses power, and is given old and empty disks. Of history.py's checks it makes those
+that need no list of orders: the ledger, the dumps, forks and processes. DIR must be on a tmpfs.
+Each command exits 1 if it finds something wrong.
 """
 
 import argparse
 import asyncio
+import contextlib
 import csv
+import dataclasses
 import datetime
+import functools
 import itertools
 import json
 import random
@@ -25,6 +30,9 @@ from pathlib import Path
 from typing import Any
 
 import history
+import history_calendar
+import history_lies
+import history_power
 import rig
 
 Json = dict[str, Any]
@@ -34,15 +42,18 @@ FIRST_LIMITS = 100_000  # above any limit that a client chooses
 ROUNDS, GRANTS = 6, 7_000  # a round's grants are of GRANTS plus its number
 DAY_S = 86_400
 TODAY = int(time.time()) // DAY_S * DAY_S
-TAKINGS = f"takings?bounds={TODAY - DAY_S},{TODAY + 2 * DAY_S}"
+TAKINGS = f"takings?bounds={TODAY - DAY_S},{TODAY + 4 * DAY_S}"
 
 
 class Stalls(history.Load):
     """Clients who also refund sales, add up their takings, and send notices."""
 
-    def __init__(self, mesh: Any, seed: int) -> None:
+    def __init__(self, mesh: Any, seed: int, days_pass: bool) -> None:
         super().__init__(mesh, seed)
+        # If days pass, every round falls due on the last day for selling.
+        self.last_day = str(history_calendar.tomorrow()) if days_pass else None
         self.refunded: dict[Any, list[str]] = defaultdict(list)
+        self.has_refunded: asyncio.Queue[Any] = asyncio.Queue()
 
     async def refund_a_sale(self) -> None:
         """Some are not final yet, and some are tapped thrice."""
@@ -54,6 +65,7 @@ class Stalls(history.Load):
         answers = await asyncio.gather(*(self.refund(sale.payee, sale.id) for _ in range(self.rng.choice((1, 1, 3)))))
         for status, refund in answers:
             if status == 200:
+                self.has_refunded.put_nowait(sale.payee)
                 await asyncio.sleep(self.rng.uniform(0, 10))
                 await self.mesh.get(sale.payer, f"history/{refund['id']}")
                 await self.refund(sale.payer, refund["id"])
@@ -80,6 +92,7 @@ class Stalls(history.Load):
     async def announce(self, agency: Any) -> None:
         number = next(self.keys)
         terms = {"currency": "KES", "time_zone": "UTC", "first_limit": FIRST_LIMITS + number, "text": f"<b>{number}"}
+        terms |= {"last_selling_day": self.last_day}
         await self.mesh.call(agency, "notice", terms, method="PUT")
 
     async def pay_ahead(self, agency: Any) -> None:
@@ -87,21 +100,33 @@ class Stalls(history.Load):
         number, file = self.rng.randrange(ROUNDS), self.mesh.folder / f"round-{next(self.keys)}.csv"
         payees = self.rng.sample(self.mesh.honest, 3)
         file.write_text("address,cents\n" + "".join(f"{node.address},{GRANTS + number}\n" for node in payees))
-        due = datetime.date.today() + datetime.timedelta(30 * (number + 1))
+        due = self.last_day or datetime.date.today() + datetime.timedelta(30 * (number + 1))
         words = ["grants", file, "--programme", f"Round {number}", "--due-on", due, "--pay", "--data", agency.data]
         done = await asyncio.to_thread(self.mesh.command, *words)
         names = [node.name for node in payees]
         self.mesh.note("round", cents=GRANTS + number, payees=names, error=done.returncode and done.stderr)
 
 
+async def cut_power_after_refunds(faults: Any) -> None:
+    while not faults.over.is_set():
+        await faults.wait(3, 12)
+        faults.load.has_refunded = asyncio.Queue()
+        with contextlib.suppress(TimeoutError):
+            stall = await asyncio.wait_for(faults.load.has_refunded.get(), 10)
+            faults.note("power-after-a-refund", stall)
+            await faults.cut_power([stall], [])
+
+
 async def harm_agency(faults: Any, agency: Any) -> None:
     """An old or empty disk takes the notice's copy with it."""
     while not faults.over.is_set():
         await faults.wait(10, 30)
-        how = faults.rng.choice(("kill", "old", "empty"))
+        how = faults.rng.choice(("kill", "power", "old", "empty"))
         faults.note(f"agency-{how}")
-        agency.kill()
-        if how == "kill":
+        if how == "power":
+            faults.mesh.unpowered.add(agency)
+        faults.mesh.kill(agency)
+        if how in ("kill", "power"):
             faults.keep_old_disk(agency)
         else:
             agency.disk += 1
@@ -113,8 +138,8 @@ async def harm_agency(faults: Any, agency: Any) -> None:
 
 
 async def play(mesh: Any, agency: Any, args: argparse.Namespace) -> None:
-    load = Stalls(mesh, args.seed)
-    faults = history.Faults(mesh, load, args.seed)
+    load = Stalls(mesh, args.seed, args.days_pass)
+    faults = history_power.Faults(mesh, load, args.seed)
     for notary in mesh.notaries:
         notary.start()
     faults.keep_old_disk(agency)
@@ -130,7 +155,10 @@ async def play(mesh: Any, agency: Any, args: argparse.Namespace) -> None:
     clients += [(args.rate, load.add_up), (0.1, load.set_limit), (0.3, lambda: load.announce(agency))]
     clients += [(0.3, lambda: load.pay_ahead(agency))]
     running = [load.spawn(load.every(*client)) for client in clients]
-    await asyncio.gather(faults.rage(args.faults, args.seconds, args.gap), harm_agency(faults, agency))
+    aimed = [harm_agency(faults, agency)] + ([cut_power_after_refunds(faults)] if "power" in args.faults else [])
+    if args.days_pass:
+        aimed.append(history_calendar.pass_days(mesh, args.seconds * 0.6))
+    await asyncio.gather(faults.rage(args.faults, args.seconds, args.gap), *aimed)
     for client in running:
         client.cancel()
     await asyncio.sleep(25)  # for the taps that follow the last start
@@ -151,11 +179,10 @@ async def play(mesh: Any, agency: Any, args: argparse.Namespace) -> None:
 class Judge:
     """The truth is the ledger's last dump, which history.py holds to the rule."""
 
-    def __init__(self, folder: Path) -> None:
-        record = history.Record.read(folder)
+    def __init__(self, folder: Path, record: history.Record) -> None:
         taps = [event for event in record.events if event.get("path", "").endswith("/refund")]
-        record.events = [event for event in record.events if not event.get("path", "").endswith("/refund")]
-        self.court: Any = history.Judge(record)
+        others = [event for event in record.events if not event.get("path", "").endswith("/refund")]
+        self.court: Any = history.Judge(dataclasses.replace(record, events=others))
         self.honest = {
             name: it["address"] for name, it in self.court.nodes.items() if it["address"] and not it["cheat"]
         }
@@ -286,6 +313,9 @@ class Judge:
         for due in {(payee, event["cents"]) for event in rounds for payee in event["payees"]} | paid.keys():
             if paid[due] != 1:
                 yield 196, f"a round paid an account {paid[due]} times", due
+        if self.court.events["days-pass"]:
+            yield from history_calendar.findings(self.court, grants)
+            return
         for block in self.court.end.values():
             if block.source in grants:
                 yield 197, "a grant was claimed before its day", block
@@ -295,7 +325,7 @@ class Judge:
             if listed != theirs if call.get("last") else listed - theirs:
                 yield 197, "a wallet lists other grants than the ledger", (theirs, call)
 
-    def findings(self) -> Iterator[Finding]:
+    def violations(self) -> Iterator[Finding]:
         for name in ("ledger", "dumps", "forks", "processes"):
             yield from getattr(self.court, f"check_{name}")()
         for event in self.court.events["settled"]:
@@ -318,14 +348,16 @@ class Judge:
             "takings": len(self.answers("takings")),
             "notices": Counter(outcome(call) for call in self.court.calls if call["path"] == "notice"),
             "rounds": Counter("failed" if event["error"] else "paid" for event in self.court.events["round"]),
+            "days": history_calendar.reached(self.court),
+            "power_cuts": len(self.court.events["lost-writes"]),
             "limits": Counter(call["answer"].get("limit_origin") for call in self.answers("wallet")),
             "faults": Counter(event["kind"] for event in self.court.events["fault"]),
         }
 
 
 def judge(args: argparse.Namespace) -> bool:
-    court, kinds = Judge(args.dir), defaultdict(list)
-    for promise, what, example in court.findings():
+    court, kinds = Judge(args.dir, history.Record.read(args.dir)), defaultdict(list)
+    for promise, what, example in court.violations():
         kinds[f"P{promise} {what}"].append(example)
     for what, examples in sorted(kinds.items()):
         print(f"{what} ({len(examples)} times)", *(str(example)[:1500] for example in examples[:2]), sep="\n      ")
@@ -333,13 +365,21 @@ def judge(args: argparse.Namespace) -> bool:
     return not kinds
 
 
+def doctor(args: argparse.Namespace) -> bool:
+    judge_type = functools.partial(Judge, args.dir)
+    return history_lies.are_all_caught(history.Record.read(args.dir), judge_type, [history_lies.stall_lies])
+
+
 def run(args: argparse.Namespace) -> bool:
     rig.HOST = rig.own_host()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    mesh: Any = history.Mesh(args)
+    mesh: Any = history_power.Mesh(args)
     agency = history.Device(mesh, "agency", "F", 0)
     agency.flags += ["--ledger", f"{rig.HOST}:{mesh.ledger.port}"]
     shutil.copytree(mesh.forged / "all", agency.data)
+    mesh.give_disk(agency)
+    if args.days_pass:
+        history_calendar.install(mesh.folder)
     mesh.radio.start()
     try:
         asyncio.run(play(mesh, agency, args))
@@ -354,18 +394,20 @@ def run(args: argparse.Namespace) -> bool:
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = cli.add_subparsers(required=True)
-    running, judging = commands.add_parser("run"), commands.add_parser("judge")
+    running, judging, doctoring = map(commands.add_parser, ("run", "judge", "doctor"))
+    doctoring.set_defaults(command=doctor)
     running.set_defaults(command=run, loss=0.01)
     judging.set_defaults(command=judge)
     running.add_argument("kestrel")
-    for command in running, judging:
+    for command in running, judging, doctoring:
         command.add_argument("dir", type=Path)
     running.add_argument("--seed", type=int, default=random.randrange(10**9))
     running.add_argument("--seconds", type=float, default=120, help="of load and faults")
     running.add_argument("--mesh", default="llGl,llFll,lflG", help="as for history.py")
     running.add_argument("--cheats", type=int, default=2)
-    faults = "kill,restart,pause,cut,village,uplinks,empty,old,double-spend,ledger-kill"
+    faults = "power,kill,restart,pause,cut,village,uplinks,empty,old,double-spend,ledger-kill"
     running.add_argument("--faults", type=lambda text: text.split(","), default=faults)
+    running.add_argument("--days-pass", action="store_true", help="grants fall due, and the last day for selling ends")
     running.add_argument("--gap", type=float, default=2, help="mean seconds between faults")
     running.add_argument("--rate", type=float, default=4, help="payments a second")
     args = cli.parse_args()
