@@ -8,9 +8,9 @@ records of those that found something. The exit status is 1 if any did, though t
 """
 
 import argparse
-import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -26,6 +26,7 @@ POSTGRES = "history_trials.py --stage postgres --mesh lGl,lFlG --seconds 150"
 RUNS = {
     "behind": f"{BEHIND} --mesh llG,Flfl,lFl --gap 12 --faults {POWER},kill,pause",
     "behind-disks": f"{BEHIND} --mesh lG,FlF,flF --gap 15 --faults old,empty,restart,ledger-power,kill",
+    "behind-key": f"{BEHIND} --mesh lG,Flf,lF --gap 15 --faults ledger-key,kill,pause",
     "postgres": f"{POSTGRES} --faults fail-over,second-ledger,ledger-power,kill,old,empty,replay",
     "power": f"history_trials.py --seconds 180 --faults {POWER},ledger-power,kill,pause,cut,village,double-spend",
     "blackout": "history_trials.py --seconds 240 --gap 20 --faults blackout,ledger-power,uplinks",
@@ -44,10 +45,20 @@ RUNS = {
     "last-day": "history_stalls.py --seconds 180 --days-pass",
     "office": "history_office.py 240",
 }
+# Each of these must find something: syncs do nothing for the files whose paths have that text.
+SHORT = "history_trials.py --seconds 60 --gap 2 --cheats 0 --mesh lGl,lFl --faults"
+CONTROLS = {
+    "no-wallet-sync": ("/wallet-kes", f"{SHORT} {POWER}"),
+    "no-block-sync": ("/blocks.log", f"{SHORT} {POWER}"),
+    "no-light-sync": ("/light-kes", f"{SHORT} {POWER}"),
+    "no-notes-sync": ("/notes-kes", f"{SHORT} {POWER}"),
+    "no-ledger-sync": (".sqlite-wal", f"{SHORT} ledger-power --gap 10"),
+    "no-books-sync": ("/office.sqlite", "history_office.py 60"),
+}
 
 
-def command(name: str, kestrel: Path, record: Path, seed: int) -> list[str]:
-    script, *flags = RUNS[name].split()
+def command(line: str, kestrel: Path, record: Path, seed: int) -> list[str]:
+    script, *flags = line.split()
     words = [kestrel, seed] if script == "history_office.py" else ["run", kestrel, record, "--seed", seed]
     return [sys.executable, "-B", str(Path(__file__).with_name(script)), *map(str, words), *flags]
 
@@ -55,22 +66,28 @@ def command(name: str, kestrel: Path, record: Path, seed: int) -> list[str]:
 def run(name: str, kestrel: Path, folder: Path) -> bool:
     seed = random.SystemRandom().randrange(10**6)
     record, output = folder / f"{name}-{seed}", folder / f"{name}-{seed}.txt"
+    variables, line = os.environ | {"TMPDIR": str(folder)}, RUNS.get(name, "")
+    if name in CONTROLS:
+        variables["NEVER_SYNCED"], line = CONTROLS[name]
     with output.open("w") as file:
-        words, variables = command(name, kestrel, record, seed), os.environ | {"TMPDIR": str(folder)}
+        words = command(line, kestrel, record, seed)
         failed = subprocess.run(words, env=variables, stdin=subprocess.DEVNULL, stdout=file, stderr=file).returncode
-    if not failed:
+    if not failed or name in CONTROLS:
         shutil.rmtree(record, ignore_errors=True)
-    summaries = [json.loads(line) for line in output.read_text().splitlines() if line.startswith("{")]
-    promises = sorted({what.split()[0] for summary in summaries for what in summary.get("violations", ())})
-    print(name, seed, f"BROKE {' '.join(promises)}: {output}" if failed else "held", flush=True)
+    promises = " ".join(sorted(set(re.findall(r"^P\d+", output.read_text(), re.MULTILINE))))
+    if name in CONTROLS:
+        print(name, seed, f"caught as {promises}" if promises else f"MISSED: {output}", flush=True)
+        return bool(promises)
+    print(name, seed, f"BROKE {promises or 'its rig'}: {output}" if failed else "held", flush=True)
     return not failed
 
 
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    names = [*RUNS, *CONTROLS]
     cli.add_argument("kestrel", type=Path)
     cli.add_argument("dir", type=Path)
-    cli.add_argument("names", nargs="*", metavar="NAME", default=list(RUNS), help=f"default: {' '.join(RUNS)}")
+    cli.add_argument("names", nargs="*", metavar="NAME", default=names, help=f"default: {' '.join(names)}")
     cli.add_argument("--jobs", type=int, default=8, help="runs side by side")
     cli.add_argument("--rounds", type=int, default=1)
     args = cli.parse_intermixed_args()

@@ -2,7 +2,8 @@
 
 The first village ends in a gateway, and has hours of settled trade that the others lack. Some bystanders have signed on
 both sides. The bridge between the two returns under load, and is so narrow that the far full nodes start stand-ins.
-Those nodes are struck while they have a gap, and when a stand-in begins or ends.
+Those nodes are struck while they have a gap, and when a stand-in begins or ends. The fault `ledger-key` is not drawn
+at random here, but comes in the first gap.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from typing import Any
 
 import history
 import history_power
+import history_scenes
 import rig
 import rule
 
@@ -45,6 +47,9 @@ class Mesh(history_power.Mesh):
         super().forge(rows)
         shutil.copytree(self.ledger.data, self.mirror)
         self.far = [node for node in self.honest if node.village and node.kind != "l"]
+        for node in self.far:
+            if node.kind == "F":
+                history_scenes.make_kiosk(self, node.key)
         addresses = rig.addresses(self.forged)
         self.note("doubles", addresses=[addresses[who] for who in DOUBLES])
         self.sample = []
@@ -81,6 +86,8 @@ class Faults(history_power.Faults):
         return False
 
     async def rage(self, kinds: list[str], seconds: float, gap_s: float) -> None:
+        self.changes_key = "ledger-key" in kinds
+        kinds = [kind for kind in kinds if kind != "ledger-key"]
         watchers = [self.watch(node) for node in self.mesh.far]
         await asyncio.gather(super().rage(kinds, seconds, gap_s), self.meet(), *watchers)
 
@@ -122,15 +129,18 @@ class Faults(history_power.Faults):
             asked = self.rng.sample(self.mesh.sample, 20)
             for id in asked:
                 await self.mesh.get(node, f"payments/{id}")
-            if state == "in-a-gap":
+            if state == "in-a-gap" and node.kind == "F":
                 await self.try_an_export(node)
+            if state == "in-a-gap" and self.changes_key:
+                self.changes_key = False
+                await self.fault_ledger_key()
             await self.cut_power([node], [])
             for id in asked * 2:
                 await self.mesh.get(node, f"payments/{id}")
                 await self.wait(0.5)
 
     async def try_an_export(self, node: Device) -> None:
-        """One that is given must be whole."""
+        """A kiosk gives none in a gap. If the gap has just been filled, it must be whole."""
         mesh, folder = self.mesh, self.mesh.folder / f"gap-{node.name}"
         network = "--network", mesh.forged / "network.json"
         command: Any = mesh.command
@@ -146,7 +156,7 @@ class Judge(history.Judge):
     def study_faults(self) -> None:
         super().study_faults()
         self.cheats |= {address for event in self.events["doubles"] for address in event["addresses"]}
-        in_gaps = [it for it in self.events["dump"] if it["error"] and "roll-up" in it["error"] and not it["last"]]
+        in_gaps = [it for it in self.events["dump"] if "has yet to fetch" in (it["error"] or "") and not it["last"]]
         self.events["dump"] = [it for it in self.events["dump"] if it not in in_gaps]
         self.events["gap-dump"] = in_gaps
 
@@ -206,6 +216,7 @@ def reached(court: Any) -> dict[str, int]:
     return {
         "lives_with_a_gap": len(gaps),
         "dumps_refused_in_a_gap": len(court.events["gap-dump"]),
+        "exports_refused_in_a_gap": sum("has yet to fetch" in it["refusal"] for it in court.events["gap-export"]),
         "lives_with_a_stand_in": len(spans),
         "orders_saved_by_stand_ins": sum(
             spans[it["node"], it["life"]][0] < it["t"] < spans[it["node"], it["life"]][-1] for it in paid

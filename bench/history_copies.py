@@ -43,7 +43,9 @@ class Operator:
         return await asyncio.to_thread(self.mesh.command, *words)
 
     async def back_up(self) -> None:
-        mesh, folder = self.mesh, self.folder / "backup"
+        """Each ledger key needs a folder of its own."""
+        mesh = self.mesh
+        folder = self.folder / f"backup-{mesh.ledger.flags[mesh.ledger.flags.index('--key') + 1].parent.name}"
         if self.rng.random() < 0.2:
             shutil.rmtree(folder, ignore_errors=True)
         if folder.exists() and self.rng.random() < 0.3 and (process := mesh.start_backup(folder)):

@@ -59,10 +59,18 @@ class Mesh(history.Mesh):
             self.disks[node].sync_all()
         super().start(node)
 
-    def kill(self, node: Device) -> None:
+    def end_backup(self, node: Device) -> None:
         if node is self.ledger and self.backup:
             self.backup.kill()
             self.backup.wait()
+
+    async def stop(self, node: Device) -> None:
+        await super().stop(node)
+        self.end_backup(node)
+        self.stopped_with[node] = self.identity(node)
+
+    def kill(self, node: Device) -> None:
+        self.end_backup(node)
         if node in self.unpowered and node.process.poll() is None:
             node.process.kill()
             node.process.wait()
