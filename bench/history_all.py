@@ -52,7 +52,6 @@ CONTROLS = {
     "no-block-sync": ("/blocks.log", f"{SHORT} {POWER}"),
     "no-light-sync": ("/light-kes", f"{SHORT} {POWER}"),
     "no-notes-sync": ("/notes-kes", f"{SHORT} {POWER}"),
-    "no-ledger-sync": (".sqlite-wal", f"{SHORT} ledger-power --gap 10"),
     "no-books-sync": ("/office.sqlite", "history_office.py 60"),
 }
 

@@ -45,7 +45,6 @@ class Mesh(history_power.Mesh):
     def forge(self, _: list[str]) -> None:
         rows = list(trace_rows(self.rng))
         super().forge(rows)
-        shutil.copytree(self.ledger.data, self.mirror)
         self.far = [node for node in self.honest if node.village and node.kind != "l"]
         for node in self.far:
             if node.kind == "F":
@@ -62,6 +61,12 @@ class Mesh(history_power.Mesh):
     def forge_folders(self, trace: Any, keys: list[int], certified: list[int], _: list[str]) -> dict[int, str]:
         flags = ["--settled-side", "near", "--fill-ledger"]
         return rig.forge(self.binary, trace, self.forged, keys, flags, certified)
+
+    def start(self, node: Device) -> None:
+        """The ledger is never left to refill its mirror, which takes a sync for each checkpoint."""
+        if node is self.ledger and not self.mirror.exists():
+            shutil.copytree(node.data, self.mirror)
+        super().start(node)
 
     def first_disk(self, node: Device) -> Any:
         return self.forged / ("far" if node.village else "near")
@@ -142,10 +147,9 @@ class Faults(history_power.Faults):
     async def try_an_export(self, node: Device) -> None:
         """A kiosk gives none in a gap. If the gap has just been filled, it must be whole."""
         mesh, folder = self.mesh, self.mesh.folder / f"gap-{node.name}"
-        network = "--network", mesh.forged / "network.json"
-        command: Any = mesh.command
-        done = await asyncio.to_thread(command, "export", folder, *network, "--data", node.data)
-        audit = None if done.returncode else await asyncio.to_thread(command, "audit", folder, *network)
+        network = ["--network", mesh.forged / "network.json"]
+        done = await asyncio.to_thread(mesh.command, "export", folder, *network, "--data", node.data)
+        audit = None if done.returncode else await asyncio.to_thread(mesh.command, "audit", folder, *network)
         mesh.note("gap-export", refusal=done.stderr, error=audit and audit.returncode and audit.stdout + audit.stderr)
         shutil.rmtree(folder, ignore_errors=True)
 

@@ -99,7 +99,12 @@ def stall_lies(stalls: Any) -> Iterator[Lie]:
     paid = [it for it in court.events["round"] if not it["error"]]
     yield 196, "a round was not paid", paid, setting(cents=1)
     if not court.events["days-pass"]:
-        yield 197, "a grant is not listed", [it for it in wallets if it["answer"]["paid_ahead"]], answering(paid_ahead=[])
+        yield (
+            197,
+            "a grant is not listed",
+            [it for it in wallets if it["answer"]["paid_ahead"]],
+            answering(paid_ahead=[]),
+        )
         return
     yield 197, "a grant is claimed early", court.events["days-pass"], setting(t=10**6)
     yield 198, "a grant is never due", wallets, answering(paid_ahead=[{"amount": 1}])
