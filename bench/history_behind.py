@@ -148,8 +148,8 @@ class Faults(history_power.Faults):
         """A kiosk gives none in a gap. If the gap has just been filled, it must be whole."""
         mesh, folder = self.mesh, self.mesh.folder / f"gap-{node.name}"
         network = ["--network", mesh.forged / "network.json"]
-        done = await asyncio.to_thread(mesh.command, "export", folder, *network, "--data", node.data)
-        audit = None if done.returncode else await asyncio.to_thread(mesh.command, "audit", folder, *network)
+        done = await asyncio.to_thread(lambda: mesh.command("export", folder, *network, "--data", node.data))
+        audit = None if done.returncode else await asyncio.to_thread(lambda: mesh.command("audit", folder, *network))
         mesh.note("gap-export", refusal=done.stderr, error=audit and audit.returncode and audit.stdout + audit.stderr)
         shutil.rmtree(folder, ignore_errors=True)
 
