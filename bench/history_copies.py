@@ -111,7 +111,8 @@ def violations(court: Judge) -> Iterator[Any]:
         lost_at = max((loss["t"] for loss in court.losses[node] if loss["t0"] < copy["t"]), default=0)
         shown = [it for it in court.answers("status") if it["t"] < copy["t0"]]
         due = [it for it in shown if it["t0"] > lost_at and (it["node"] == node or kind == "backup" and not lost_at)]
-        if copy["last"] < max((it["answer"]["checkpoint"] for it in due), default=0):
+        highest = max((it["answer"]["checkpoint"] for it in due), default=0)
+        if any(copy["last"] < number <= highest for number, _ in postings):
             yield court.found(promise, f"a {kind} lacks a checkpoint that was shown before it began", copy)
 
 
