@@ -27,6 +27,7 @@ NEAR, FAR, DOUBLES = range(1_000, 1_600), range(2_000, 2_100), range(1_000, 1_03
 CHECKPOINTS, PAYMENTS_EACH, FAR_PAYMENTS = 9_000, 4, 1_000
 # Bytes a second: the first for long enough that stand-ins begin, and the second so that a gap takes seconds to fill.
 NARROW, NARROW_S, WIDER = 2_500, 80, 9_000
+LATER_ROOT_S = 122  # the guide's wait, and the time to read its end
 SAMPLE = 60  # of each side's payments, about which clients ask
 
 
@@ -165,9 +166,13 @@ class Judge(history.Judge):
         self.events["gap-dump"] = in_gaps
 
     def may_await_backlog(self, node: str, t0: float, t1: float) -> bool:
-        """The guide lets a check wait for a kiosk's backlog. A far node's status must have shown one in that time."""
-        merging = (it for it in self.answers("status") if it["answer"]["merge"] and t0 <= it["t"] <= t1)
-        return bool(self.events["doubles"]) and any(it["node"] in self.side_of(node) for it in merging)
+        """Whether a full node on its side showed a large bundle in that time, or for 120 s a later state root."""
+        if not self.events["doubles"]:
+            return False
+        full = [name for name in self.side_of(node) if self.nodes[name]["kind"] != "l"]
+        statuses = [it["answer"] for it in self.answers("status") if it["node"] in full and t0 <= it["t"] <= t1]
+        has_later_root = any((status["state_root"] or 0) > status["checkpoint"] for status in statuses)
+        return any(status["merge"] for status in statuses) or has_later_root and t1 < t0 + LATER_ROOT_S
 
     def side_of(self, node: str) -> list[str]:
         """The nodes on its side of the bridge."""
