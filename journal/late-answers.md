@@ -11,7 +11,7 @@ Each was a row of the known issues, and each has a test that fails on 07bc53bf o
 | A silent kiosk was asked again only after a minute. | An open query is repeated every 10 s. By calculation that is about 1 KB/s of the uplink while all sixty are silent. |
 
 Sending the order during the wait, with no page, was the other option. It would erase the record, but only a page can confirm that.
-`history_office.py` had been changed to ask for the lists before the old disks come. That line is gone again.
+`history_office.py` had been changed to ask for the lists before the old disks come. That line is gone again, and seed 818206 then passed in one run of 150 s on a dev build.
 The agency still knows only what it has last heard. A kiosk that goes back between two rounds counts as confirmed for up to a minute, and one with no uplink until its next file.
 
 ## Hundreds of grants that were not due hid a later one
