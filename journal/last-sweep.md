@@ -10,7 +10,7 @@ On 07bc53bf, at offset 61,000,000, 13,670 seeds ran and 25 failed.
 | 14, such as 61001016 and 2305843009274695990 | [A new ledger key reopens a rejection](#a-rejection-that-a-new-key-reopens). | The check was wrong. It led to a wrong answer nearby, which is fixed. |
 | 3061007007, 3061012014, 3061003002 | [An owner stays in arrears](#an-owner-who-stays-in-arrears), in two ways. | Expected failures |
 | 2461003006, 2261008003, 144115188136867958 | [Two ledger processes have one key](#two-ledger-processes). | An expected failure |
-| 61013129, 72057594098938953 | [Two stalls](#two-stalls) | Expected failures |
+| 61013129, 72057594098938953 | [Two stalls](#two-stalls) | The first is fixed, and the second is an expected failure. |
 | 61013219 | A line of 30 with [a lying relay](#the-lying-relay), and queues of over 30 s | B26 |
 | 72057594098931976 | With a deadline of 500 ms the ledger forced a top-up, so its cents were forfeited. The check counted only what a top-up moves. | The check counts both, as [the rule of debts](../docs/debts.md#what-is-owed) does. |
 | 2261004014 | A dispute waited only for the end of a merge, since the peer's head was held. A restart began a new merge, which ended it. | The answer is right. The check is unchanged, since nothing else would judge a dispute across a restart. |
@@ -38,7 +38,7 @@ To keep both, a gateway would have to keep a backlog for each of its links to th
 ## Two stalls
 **Seed 61013129.** A gateway endorsed a bundle to one ledger process, with no slice admitted yet. It got those blocks by another way, and packed the very same bundle for the other process.
 `forwardable_to` leaves out a bundle that was packed here, so the slice was never endorsed. The first process held the whole bundle, and told the gateway that it was busy until the run ended at 1,800 s.
-To go on endorsing a bundle that has been endorsed once should cure that. We read this from the trace and the code, and tried no fix.
+A bundle that has been endorsed once now goes on being endorsed. With only that added, the seed sends the missing message and passes. `gateway_that_packs_an_endorsed_bundle_too…` fails without it.
 
 **Seed 72057594098938953.** Gossip filled a gap while the answer for it was on its way. `Gaps::hear_answer` then takes the peer for one that gave nothing, and waits 300 s to ask it for the next gap. The run settled after 348 s.
 

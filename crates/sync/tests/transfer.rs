@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
-use kestrel_sync::transfer::{BundleId, Fate, Message, PIECE, SignedBundle, Sketch, Transfers};
+use kestrel_sync::transfer::{BundleId, Fate, Forwardable, Message, PIECE, SignedBundle, Sketch, Transfers};
 use kestrel_sync::{Clock, Peer, Role};
 
 const SLOW: (f64, f64) = (20_000.0, 0.15);
@@ -453,4 +453,22 @@ fn once_a_packers_bundle_has_failed_its_others_do_not_hold_up_its_answer() {
     getter.transfers.fetch(&clock, &getter.lattice, link, &manifest, None);
     mesh.run(999.0);
     assert_eq!(mesh.phones[1].unpacked[1..], [answer]);
+}
+
+#[test]
+fn gateway_that_packs_an_endorsed_bundle_too_still_endorses_its_slice() {
+    let mut mesh = Mesh::new(3);
+    let (bridge, uplink) = (mesh.join(0, 1, SLOW), mesh.join(1, 2, FAST));
+    let id = mesh.pack(0, bridge, 1000, 0);
+    mesh.run(ALONE / 4.0);
+    let Phone { lattice, transfers, .. } = &mut mesh.phones[1];
+    let [arriving] = transfers.forwardable_to(lattice, uplink)[..] else { panic!("one bundle is arriving") };
+    assert_eq!(arriving, Forwardable { id, slices: 0 });
+    assert!(transfers.endorse(uplink, arriving, true));
+
+    mesh.cut(bridge);
+    mesh.give(1, 1000);
+    let Phone { lattice, transfers, .. } = &mut mesh.phones[1];
+    transfers.note_mark(id, lattice.len());
+    assert!(transfers.forwardable_to(lattice, uplink).iter().any(|bundle| bundle.id == id));
 }

@@ -24,8 +24,12 @@ impl<D: PieceStore> Transfers<D> {
     /// here, and those that it has begun.
     pub fn forwardable_to<S: BlockStore>(&self, lattice: &Lattice<S>, ledger: Peer) -> Vec<Forwardable> {
         let mut bundles = Vec::new();
-        for swarm in self.swarms.values().filter(|swarm| swarm.file.memo.packed_at.is_none() && swarm.duty.is_none()) {
+        for swarm in self.swarms.values().filter(|swarm| swarm.duty.is_none()) {
             let Some(member) = swarm.members.get(&ledger) else { continue };
+            // The gateway may pack the very bundle that it has endorsed, and the ledger still waits for its slices.
+            if swarm.file.memo.packed_at.is_some() && member.told_slices.is_none() {
+                continue;
+            }
             let Some(state) = member.state().filter(|state| state.interest != Interest::Serve) else { continue };
             let is_begun = member.told_slices.is_some() || state.interest.needs() || member.held.count() > 1;
             let is_declined = member.told_slices.is_some_and(|told| !told.is_endorsed);
