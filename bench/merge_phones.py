@@ -393,6 +393,7 @@ def options() -> argparse.ArgumentParser:
     cli.add_argument("kestrel", type=os.path.abspath)
     cli.add_argument("--scale", type=float, default=1, help="of the economy, and by default of the phones")
     cli.add_argument("--phones", help="light wallets in the valley that was cut off; merges.py takes N,N,...")
+    cli.add_argument("--trunks", type=int, default=TRUNKS, help="pairs of roads that lead to the far node's village")
     cli.add_argument("--seed", type=int, default=random.randrange(10**6))
     cli.add_argument("--keep", type=Path, help="forge into this folder, or use what an earlier run has forged there")
     cli.add_argument("--forge-with", help="for a program with no `forge --fill-ledger`: one with the same formats")
@@ -411,7 +412,7 @@ def options() -> argparse.ArgumentParser:
 def main() -> int:
     args = options().parse_args()
     args.phones = round(PHONES * args.scale) if args.phones is None else int(args.phones)
-    args.warm, args.phases, args.trunks = True, [], TRUNKS
+    args.warm, args.phases = True, []
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with (
         tempfile.TemporaryDirectory(prefix="merge-", dir=args.scratch) as scratch,
