@@ -15,6 +15,7 @@ phones               [p50, p90, p99, last] of when a cheated wallet shows the ch
 sales                The same, from each order, for the payer's signature, for the stall's first sight of the payment,
                      for its first advice other than to wait, and for finality.
                      Orders name a bare address, so they include the look-up of a payee. Five cheats keep buying.
+                     People trade until every wallet shows its earlier payments as final.
 spent_accepted       Their sales that were accepted and lost, though ordered after the far node knew of the fork.
 shares               Where the time went, until the two nodes agreed and afterwards (merge_meter.py).
 
@@ -52,7 +53,7 @@ from merge_valleys import Valleys
 
 PHONES = 3_000
 PEAK_A_PHONE, LEAST_RATE = 3.9 / 6_667, 0.5  # sales a second
-CHEAT_EVERY_S, JOIN_RATE, REST_S, LAST_SALES_S, FILL_S = 10, 50, 15, 30, 600
+CHEAT_EVERY_S, JOIN_RATE, REST_S, LAST_SALES_S, FILL_S = 10, 50, 15, 90, 600
 
 
 @dataclass
@@ -251,14 +252,14 @@ class Run:
             goals["final_s"] = self.await_all(mesh.far, probes["b"], lambda it: it["final"])
         self.spawn(self.reach("singles_s", self.await_singles(meter, checkpoint)))
         await asyncio.wait([self.spawn(self.reach(*goal)) for goal in goals.items()], timeout=self.args.limit)
-        for task in trade:
-            task.cancel()
 
         def has_open_payments() -> bool:
             return any(self.all_of(phone, sends, is_final) is None for phone, sends in self.earlier.items())
 
         while not self.args.agree_only and now() < self.began + self.args.limit and has_open_payments():
             await asyncio.sleep(2)
+        for task in trade:
+            task.cancel()
         ended = now()
         while now() < ended + LAST_SALES_S and any(self.sale_wait(it, is_final) is None for it in self.honest_sales()):
             await asyncio.sleep(1)
@@ -279,8 +280,8 @@ class Run:
     def sale_wait(self, sale: Sale, holds: Callable[[Answer], bool]) -> float | None:
         return since(sale.began, self.pages.first(sale.stall, sale.id, holds))
 
-    def sales_figures(self, kind: str, until: float) -> Json:
-        sales = [sale for sale in self.sales if sale.kind == kind and sale.began < self.began + until]
+    def sales_figures(self, kind: str, start: float = 0, end: float = math.inf) -> Json:
+        sales = [sale for sale in self.sales if sale.kind == kind and start <= sale.began - self.began < end]
         advice = ([it.advice for it in self.pages.said[sale.stall].get(sale.id or "", ())] for sale in sales)
         return {
             "count": len(sales),
@@ -326,8 +327,9 @@ class Run:
             "gateway_behind_s": meter.gateway_behind_s(),
             "phones": self.phones_figures(),
             "sales": {
-                "merging, until agreed": self.sales_figures("merging", agree_s),
-                **{kind: self.sales_figures(kind, math.inf) for kind in ("merging", "healthy", "cheats")},
+                "merging, until agreed": self.sales_figures("merging", end=agree_s),
+                "merging, afterwards": self.sales_figures("merging", start=agree_s),
+                **{kind: self.sales_figures(kind) for kind in ("merging", "healthy", "cheats")},
                 "refused": self.refusals,
             },
             "shares": {"until agreed": meter.shares(0, agree_s), "afterwards": meter.shares(agree_s, math.inf)},
