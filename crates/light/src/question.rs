@@ -51,6 +51,8 @@ pub enum Request {
 pub struct WatchRequest {
     /// The least time between two reports. The wallet sets it by how congested its route is, which the node cannot see.
     pub pause_seconds: u8,
+    /// Whether the asker has put off her blocks for the node's backlog, and waits to be told that it is over.
+    pub awaits_backlog: bool,
     /// The digest of the asker's newest leaf. Any other is sent to her.
     pub leaf: Option<Hash>,
     /// The [digest](crate::Statement::digest) of her statement of debts. Any other is sent to her.

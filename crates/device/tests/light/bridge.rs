@@ -43,10 +43,15 @@ pub struct Tally {
 /// Each wallet is linked to the one that is `rows` before it, and the first of each row to the far node. They have traded
 /// while cut off, and so many blocks have been settled on the gateway's side.
 pub fn valley(size: usize, rows: usize, backlog: usize) -> Valley {
-    valley_that_loses(size, rows, backlog, |_| false)
+    valley_that_loses(size, rows, backlog, 3, |_| false)
 }
 
-fn valley_that_loses(size: usize, rows: usize, backlog: usize, is_lost: fn(&Message) -> bool) -> Valley {
+/// The same, but its wallets have made no payment.
+pub fn idle_valley(size: usize, rows: usize, backlog: usize) -> Valley {
+    valley_that_loses(size, rows, backlog, 0, |_| false)
+}
+
+fn valley_that_loses(size: usize, rows: usize, backlog: usize, payments: u64, is_lost: fn(&Message) -> bool) -> Valley {
     let (mut mesh, wallets) = (Mesh::new(&format!("LGG{}", "l".repeat(size))), FIRST..FIRST + size);
     mesh.has_lanes = true;
     lose(&mut mesh, is_lost);
@@ -55,7 +60,7 @@ fn valley_that_loses(size: usize, rows: usize, backlog: usize, is_lost: fn(&Mess
     }
     mesh.wait(20);
     let mut sends = Vec::new();
-    for cents in 1..=3 {
+    for cents in 1..=payments {
         for payer in wallets.clone() {
             sends.push((payer, mesh.pay(payer, FIRST + (payer - FIRST + 1) % size, cents)));
         }
@@ -186,7 +191,7 @@ fn a_wallet_with_another_way_to_the_gateway_does_not_wait_for_the_backlog() {
 
 /// Only the far node's neighbours hear of its shortcut, so the others' watches wait for the bridge.
 fn crowd_on_the_route() -> (Valley, Rc<RefCell<Tally>>) {
-    let mut valley = valley_that_loses(2 * CROWD, 8, LARGE, is_relayed_shortcut);
+    let mut valley = valley_that_loses(2 * CROWD, 8, LARGE, 3, is_relayed_shortcut);
     valley.sends.retain(|(payer, _)| *payer >= FIRST + 8);
     let tally = meet(&mut valley.mesh, |message| is_piece(message) || is_relayed_shortcut(message));
     valley.mesh.wait(5);

@@ -1,36 +1,45 @@
 //! Sales go on in a valley while its backlog and the gateway's cross the bridge.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_device::{Message, WinnerMessage};
-use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict, WinnerBatch};
+use kestrel_device::{Lane, Message, WinnerMessage};
+use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict, WinnerBatch, fixture};
 use kestrel_light::{Item, Message as Light, Query, Question, Request, Standing, Way};
 use kestrel_proof::Evidence;
 use kestrel_sync::session;
 use kestrel_wallet::Check;
 
-use super::bridge::{CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, is_piece, meet, valley};
+use super::bridge::{CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, idle_valley, is_piece, meet, valley};
 use crate::rig::{Dice, LEDGER, Mesh};
 
 const ROWS: usize = 4;
 /// Two wallets in the first row, which are not linked to each other.
 const PAYER: usize = FIRST + 3 * ROWS;
 const STALL: usize = FIRST + ROWS;
+/// An account that has no device, and no part in either backlog.
+const STRANGER: usize = FIRST + CROWD + 1;
 
 /// The far node and the gateway each hold a large backlog that the other lacks.
 fn valley_with_own_backlog() -> Mesh {
     let (mut mesh, mut dice) = (valley(CROWD, ROWS, LARGE).mesh, Dice::new(2));
     for _ in 0..LARGE {
         let body = Body::send(mesh.address(FAR), 1.try_into().unwrap(), dice.roll(0..1 << 32) as u32);
-        let id = mesh.town.sign(0, body);
-        let at = mesh.town.at(&id);
-        let (block, proof) = (mesh.town.lattice.block(at), mesh.town.lattice.stored_proof(at));
-        mesh[FAR].admit(|lattice| lattice.insert(&id, &block, proof.as_ref()));
+        sign_at(&mut mesh, FAR, 0, body);
     }
     mesh.wait(60);
     mesh
+}
+
+/// Gives one node the next block of an account that has no device.
+fn sign_at(mesh: &mut Mesh, node: usize, account: usize, body: Body) -> BlockId {
+    let id = mesh.town.sign(account, body);
+    let at = mesh.town.at(&id);
+    let (block, proof) = (mesh.town.lattice.block(at), mesh.town.lattice.stored_proof(at));
+    mesh[node].admit(|lattice| lattice.insert(&id, &block, proof.as_ref()));
+    id
 }
 
 /// The gateway's own valley trades too. A gateway that counts no checkpoint passes no check while it takes in a bundle.
@@ -126,6 +135,43 @@ fn a_stall_asks_again_if_the_gateway_could_not_yet_judge_its_sale() {
     mesh.within(10, |mesh| mesh.check(STALL, &send) == Check::Passed);
 }
 
+/// The ledger goes on signing, but gets no block from the gateway. It would anchor the sale, and so end the delay by itself.
+#[test]
+fn a_delayed_check_passes_once_the_gateway_has_the_valley_s_heads() {
+    let mut mesh = valley_with_own_backlog();
+    meet(&mut mesh, is_piece);
+    let kept = Rc::new(RefCell::new(Some(Vec::new())));
+    let shared = kept.clone();
+    mesh.meddle(move |from, to, message| {
+        if let (FAR, Message::Session(session::Message::Heads(..)), Some(kept)) =
+            (from, &message, &mut *shared.borrow_mut())
+        {
+            kept.push(message);
+            return Vec::new();
+        }
+        let brings_blocks = ["runs", "expedited", "session", "transfer"].contains(&message.purpose());
+        if to == LEDGER && brings_blocks || is_piece(&message) { Vec::new() } else { vec![message] }
+    });
+    let trade_elsewhere = |mesh: &mut Mesh, seconds| {
+        for _ in 0..seconds {
+            sign_at(mesh, LEDGER, STRANGER, fixture::send(mesh.address(0), 1));
+            mesh.wait(1);
+        }
+    };
+    trade_elsewhere(&mut mesh, 20);
+    let (words, order) = (record_gateway_s_words(&mut mesh), mesh.order(STALL, 7));
+    let send = mesh.submit_within(15, PAYER, &order).unwrap();
+    trade_elsewhere(&mut mesh, 7);
+    assert!(words.take().iter().any(|word| word.id == send && word.is_disputed()));
+    assert_eq!(mesh.check(STALL, &send), Check::Delayed);
+
+    kept.take().unwrap().into_iter().for_each(|heads| mesh.say(FAR, GATEWAY, heads));
+    trade_elsewhere(&mut mesh, 30);
+    assert_eq!(mesh.check(STALL, &send), Check::Passed);
+    let word = words.take().into_iter().rfind(|word| word.id == send).unwrap();
+    assert!(word.judgement.is_some_and(|it| it.verdict == Verdict::Applied && !it.is_final), "{word:?}");
+}
+
 #[test]
 fn the_far_node_answers_a_check_itself_if_it_knows_that_the_payer_has_forked() {
     let Valley { mut mesh, wallets, .. } = valley(CROWD, ROWS, LARGE);
@@ -198,6 +244,73 @@ fn the_far_node_answers_a_crowd_s_head_queries_by_a_stamp_before_it_has_caught_u
     mesh.wait(300);
     assert_eq!(tally.take().head_queries, 0);
     assert!(mesh[FAR].lattice().last_checkpoint().0 < mesh[LEDGER].lattice().last_checkpoint().0);
+}
+
+/// The road has 40 wallets, and as many bytes a second for each as a real one that has 400. Their leaves alone take it 25 s.
+#[test]
+fn a_sale_goes_on_while_a_crowd_learns_that_its_payments_are_final() {
+    let Valley { mut mesh, sends, .. } = valley(CROWD, 1, LARGE);
+    let (payer, stall) = (FIRST + 3, FIRST + 1);
+    meet(&mut mesh, is_piece);
+    mesh.wait(130);
+    mesh.limit_rate(FAR, FIRST, 1_600);
+    mesh.stop_meddling();
+    mesh.within(300, |mesh| sends.iter().any(|(payer, send)| mesh.is_final(*payer, send)));
+
+    let (began, order) = (mesh.now, mesh.order(stall, 7));
+    let send = mesh.submit_within(60, payer, &order).unwrap();
+    mesh.within(60, |mesh| mesh.is_applied(stall, &send));
+    assert!(mesh.now - began < Duration::from_secs(13), "{:?}", mesh.now - began);
+    mesh.within(30, |mesh| mesh.check(stall, &send) == Check::Passed);
+    mesh.within(60, |mesh| sends.iter().all(|(payer, send)| mesh.is_final(*payer, send)));
+}
+
+#[test]
+fn wallets_with_nothing_to_ask_do_not_hold_up_the_end_of_a_backlog() {
+    let mut mesh = idle_valley(CROWD, 1, LARGE).mesh;
+    meet(&mut mesh, is_piece);
+    mesh.wait(30);
+    let said = Rc::new(RefCell::new(BTreeMap::new()));
+    let shared = said.clone();
+    mesh.on_send = Box::new(move |from, _, message, _| {
+        if let (FAR, Message::Light(Light::Report(_, report))) = (from, message)
+            && let Some(head) = report.signed.confirmation.head
+        {
+            shared.borrow_mut().insert(head.account, report.has_backlog);
+        }
+    });
+    let count = |has_backlog| said.borrow().values().filter(|it| **it == has_backlog).count();
+    mesh.within(130, |_| count(true) == CROWD);
+    mesh.stop_meddling();
+    mesh.within(300, |_| count(false) > 0);
+    mesh.within(15, |_| count(true) == 0);
+}
+
+/// The stall has only the far node's word for the payment, so the name alone does not show that it has lost.
+#[test]
+fn a_cheated_stall_has_its_rejection_ahead_of_the_reports_that_fill_its_road() {
+    let mut mesh = valley(CROWD, ROWS, LARGE).mesh;
+    let [to_far, to_stall] = [FAR, STALL].map(|payee| fixture::send(mesh.address(payee), 1));
+    for _ in 0..3_000 {
+        sign_at(&mut mesh, FAR, STRANGER, to_far.clone());
+    }
+    let send = sign_at(&mut mesh, FAR, STRANGER, to_stall);
+    mesh.wait(10);
+    meet(&mut mesh, is_piece);
+    mesh.wait(30);
+    let shown = |mesh: &Mesh| mesh[STALL].view().unwrap().payment(&send).unwrap().confirmed.map(|it| it.verdict);
+    assert_eq!(shown(&mesh), Some(Verdict::Applied));
+
+    mesh.meddle(|from, to, message| {
+        let is_queued = (from, to) == (FAR, FIRST) && message.lane() == Lane::News;
+        if is_queued || is_piece(&message) { Vec::new() } else { vec![message] }
+    });
+    let fixture = &mesh.town.fixture;
+    let winner = BlockId { seq: send.seq - 100, hash: Hash::default(), ..send };
+    let batch = WinnerBatch::sign(&fixture.network, &fixture.ledger, (99, Hash::default()), vec![winner]);
+    let name = WinnerMessage::of(&fixture.network, batch);
+    mesh.say(GATEWAY, FAR, name);
+    mesh.within(2, |mesh| shown(mesh) == Some(Verdict::Lost));
 }
 
 #[test]

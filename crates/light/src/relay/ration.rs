@@ -58,7 +58,7 @@ impl Rationing {
             None => false,
             Some(Ration::Uplink(_)) => true,
             Some(Ration::Bridge(_)) => {
-                query.way == Way::Route && !query.question.is_head_query() && !query.is_payee_query()
+                query.way == Way::Route && !query.question.is_head_query() && !query.may_overtake()
             }
         }
     }

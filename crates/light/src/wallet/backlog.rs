@@ -43,6 +43,9 @@ impl LightWallet {
             NodeBacklog::Possible(since) if has_kiosk && !self.queries.is_answered_since(since) => before,
             _ => NodeBacklog::None,
         };
+        if before == NodeBacklog::Reported && self.node_backlog == NodeBacklog::None {
+            self.queries.shortcut.is_just_released = true;
+        }
         match self.node_backlog {
             NodeBacklog::None if is_new || before != NodeBacklog::None => self.watches.restart(clock.now()),
             NodeBacklog::Reported if before != NodeBacklog::Reported => self.put_off_applied_blocks(clock),

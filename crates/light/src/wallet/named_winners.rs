@@ -5,9 +5,12 @@
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Keyring, StoredWinners, WinnerBatch};
+use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 
 use super::LightWallet;
+use crate::query::MOST_URGENT_BLOCKS;
+use crate::{Relay, Request, Way};
 
 impl LightWallet {
     /// Takes an authentic batch that is durable, or will be before anybody hears of it.
@@ -34,7 +37,22 @@ impl LightWallet {
         for (send, entry) in self.payments.open_from(winner.account) {
             if send.seq > winner.seq && !entry.judgement.is_final && !self.holdings.held.holds(send) {
                 self.watches.add(*send, Duration::ZERO, false);
+                self.queries.shortcut.suspects.insert(*send);
             }
+        }
+    }
+
+    /// Names come just when a whole valley's watches fill the roads, so the first few of those payments go ahead of the watch.
+    pub(super) fn ask_about_suspects(&mut self, clock: &Clock, relay: &mut Relay) {
+        if self.queries.shortcut.suspects.is_empty() || !self.queries.is_free_for_payees(clock) {
+            return;
+        }
+        let suspects = std::mem::take(&mut self.queries.shortcut.suspects);
+        if self.queries.shortcut.way_to_certified_node(clock) == Way::Shortcut {
+            let blocks = suspects.into_iter().take(MOST_URGENT_BLOCKS).collect();
+            let request = Request::Check { blocks, payees: Vec::new() };
+            let query = self.sign_for(Way::Shortcut, request, Evidence::default());
+            self.queries.send_for_payees(clock, self.holdings.held.network(), relay, query);
         }
     }
 

@@ -35,8 +35,12 @@ pub(super) struct Shortcut {
     certified_at: Option<Duration>,
     /// The certified node that has said in its last answer there that it has a backlog, and since when it has.
     backlog: Option<(Address, Duration)>,
+    /// Whether it has sent no watch since that backlog ended. The node tells the next wallet only when it has.
+    pub is_just_released: bool,
     /// The payments whose checks have yet to leave.
     pub new_checks: BTreeSet<BlockId>,
+    /// The payments that a named winner may have killed, and that the nearest node has yet to be asked about.
+    pub suspects: BTreeSet<BlockId>,
 }
 
 impl Shortcut {

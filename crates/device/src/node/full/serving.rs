@@ -354,7 +354,7 @@ impl<D: Disk> Full<D> {
     pub(super) fn answers(&mut self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
         if query.way == Way::Shortcut {
-            return cx.transport.shortcuts.ends_here(peer, query) || query.is_payee_query() && destination.is_trusted();
+            return cx.transport.shortcuts.ends_here(peer, query) || query.may_overtake() && destination.is_trusted();
         }
         if query.question.is_head_query()
             && cx.transport.router.answers()
