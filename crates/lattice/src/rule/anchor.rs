@@ -4,13 +4,16 @@
 //! final from then on. A receive adds to that balance when both it and its source are anchored, less what
 //! the `lien` of later sends keeps back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hint::black_box;
 
 use super::Lattice;
 use super::order::CausalOrder;
 use super::outcome::Outcome;
 use crate::{Acct, BlockId, BlockStore, Checkpoint, Fields, LocalBody, Ref};
+
+/// So many blocks are fetched from memory together. A roll-up has too many for the processor's caches.
+const PREFETCHED: usize = 128;
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
 pub(super) struct Attempt {
@@ -68,10 +71,13 @@ impl<S: BlockStore> Lattice<S> {
             Some(Obstacle::Contradiction | Obstacle::NamedRival) => return None,
             None => {}
         }
-        self.prefetch(attempt.held.iter().skip(attempt.branches.len()).take_while(|at| at.0 < self.len()).take(256));
         let may_skip = self.is_switching() || self.network.is_repeat(attempt.checkpoint.number);
         let is_roll_up = attempt.checkpoint.is_roll_up();
         for index in attempt.branches.len()..attempt.held.len() + attempt.checkpoint.heads.len() {
+            if index % PREFETCHED == 0 {
+                let next = attempt.held.iter().skip(index).take(PREFETCHED).take_while(|at| at.0 < self.len());
+                self.prefetch(&Vec::from_iter(next.copied()));
+            }
             let head = match attempt.held.get(index) {
                 Some(at) if at.0 < self.len() => Ok(*at),
                 // A replay can meet a checkpoint before heads that arrived after it.
@@ -95,8 +101,9 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// Waits for these blocks' accounts to come from memory all at once. Anchoring would wait for each in turn.
-    fn prefetch<'a>(&self, heads: impl Iterator<Item = &'a Ref>) {
-        let accounts: Vec<Acct> = heads.map(|head| self.fields(*head).account).collect();
+    fn prefetch(&self, blocks: &[Ref]) {
+        self.store.warm(blocks);
+        let accounts: Vec<Acct> = blocks.iter().map(|at| self.fields(*at).account).collect();
         black_box(
             accounts
                 .iter()
@@ -141,16 +148,23 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.review_claims();
 
+        let ends: HashMap<Acct, u32> = places.iter().map(|(account, places)| (*account, places.end)).collect();
         let is_included = |send| {
+            if self.is_anchored(send) {
+                return false;
+            }
             let fields = self.fields(send);
-            places.get(&fields.account).is_some_and(|places| places.contains(&fields.seq)) && self.is_winner(send)
+            ends.get(&fields.account).is_some_and(|end| fields.seq < *end) && self.is_winner(send)
         };
         let late_sends = self.late_sends(branches);
         let late_sends = |account| late_sends.get(&account).into_iter().flat_map(BTreeMap::values).copied().collect();
         let mut order = CausalOrder::new(self, |account| self.anchored(account), late_sends, is_included);
         places.iter().for_each(|(account, places)| order.extend_to(*account, places.end, usize::MAX));
         let blocks = order.into_blocks();
-        blocks.iter().for_each(|at| self.settle(*at));
+        for chunk in blocks.chunks(PREFETCHED) {
+            self.prefetch(chunk);
+            chunk.iter().for_each(|at| self.settle(*at));
+        }
 
         for (account, places) in places {
             self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
@@ -168,7 +182,8 @@ impl<S: BlockStore> Lattice<S> {
     /// sends, since one key can leave any number of anchored claims whose sends never come.
     fn late_sends(&self, branches: &[(Acct, Vec<Ref>)]) -> BTreeMap<Acct, BTreeMap<Ref, Ref>> {
         let mut late: BTreeMap<Acct, BTreeMap<Ref, Ref>> = BTreeMap::new();
-        for &send in branches.iter().flat_map(|(_, branch)| branch) {
+        let blocks = Vec::from_iter(branches.iter().flat_map(|(_, branch)| branch).copied());
+        for &send in blocks.chunks(PREFETCHED).inspect(|chunk| self.store.warm(chunk)).flatten() {
             if let LocalBody::Send { to, .. } = self.fields(send).body
                 && self.unsettled_receives(to).next().is_some()
                 && let Some(claim) = self.claim(send).filter(|claim| self.unsettled_receives.contains(&(to, *claim)))

@@ -1,6 +1,6 @@
 //! A topological order of winners: each after the one before it, and after the sends whose money it may spend.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use super::Lattice;
 use crate::{Acct, BlockStore, Ref};
@@ -15,7 +15,7 @@ pub(super) struct CausalOrder<'a, S> {
     /// Whether a claimed send is to be listed.
     is_included: Box<dyn Fn(Ref) -> bool + 'a>,
     /// The next sequence number of each account that the search has entered.
-    heights: BTreeMap<Acct, u32>,
+    heights: HashMap<Acct, u32>,
     blocks: Vec<Ref>,
 }
 
@@ -27,7 +27,7 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
         is_included: impl Fn(Ref) -> bool + 'a,
     ) -> Self {
         let (start, late_sends, is_included) = (Box::new(start), Box::new(late_sends), Box::new(is_included));
-        Self { lattice, start, late_sends, is_included, heights: BTreeMap::new(), blocks: Vec::new() }
+        Self { lattice, start, late_sends, is_included, heights: HashMap::new(), blocks: Vec::new() }
     }
 
     /// A list that follows all that is anchored now.
@@ -76,10 +76,12 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
         self.heights.get(&account).copied().unwrap_or_else(|| (self.start)(account))
     }
 
-    /// The last listed block of each account that has one.
+    /// The last listed block of each account that has one, in order of account.
     pub fn heads(&self) -> impl Iterator<Item = Ref> {
-        let advanced = self.heights.iter().filter(|(account, height)| **height > (self.start)(**account));
-        advanced.filter_map(|(account, height)| self.lattice.winner(*account, height - 1))
+        let mut advanced =
+            Vec::from_iter(self.heights.iter().filter(|(account, height)| **height > (self.start)(**account)));
+        advanced.sort_unstable();
+        advanced.into_iter().filter_map(|(account, height)| self.lattice.winner(*account, height - 1))
     }
 
     pub fn len(&self) -> usize {
