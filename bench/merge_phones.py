@@ -192,16 +192,21 @@ class Run:
                 await asyncio.sleep(CHEAT_EVERY_S)
 
     async def await_forks(self, accounts: Iterable[str]) -> float:
-        """A node that has started while cut off gives no provisional verdict once it hears that it is behind."""
-        return await self.await_all(self.mesh.far, accounts, lambda it: it["forked"], "standings")
+        """A node that is behind gives no provisional verdict, and no standing of an account that has been cleared."""
+        at, far, last_lost = now(), self.mesh.far, self.mesh.sends["last_lost"]
+        for account in accounts:
+            while not (await far.call(f"standings/{account}"))[1].get("forked"):
+                if (await far.call(f"payments/{last_lost[account]}"))[1].get("verdict") == "lost":
+                    break
+                await asyncio.sleep(0.3)
+                at = now()
+        return at
 
-    async def await_all(
-        self, node: Node, ids: Iterable[str], holds: Callable[[Json], bool], kind: str = "payments"
-    ) -> float:
+    async def await_all(self, node: Node, ids: Iterable[str], holds: Callable[[Json], bool]) -> float:
         """When the last of them came to hold. Only one is polled at a time, so as not to load the node."""
         at = now()
         for one in ids:
-            while not ((reply := await node.call(f"{kind}/{one}"))[0] == 200 and holds(reply[1])):
+            while not ((reply := await node.call(f"payments/{one}"))[0] == 200 and holds(reply[1])):
                 await asyncio.sleep(0.3)
                 at = now()
         return at
