@@ -185,12 +185,17 @@ fn the_seeds_with_a_stand_in_or_a_destroyed_send_keep_the_promises() {
     [1152921513026852833, 8420002383, 1152921513026852753, 144115196495881615].into_iter().for_each(replay);
 }
 
-/// In these, compaction dropped the carried block that a witness had offered in place of its own.
+/// In this one, compaction dropped the carried block that a witness had offered in place of its own.
 /// Directed: `a_witness_that_drops_the_block_after…` in `device/tests/light/offers.rs`.
 #[test]
 fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
-    replay(12323);
     replay(17718);
+}
+
+/// The same was first seen in this line of 22 with a lying relay, where reports now queue for 22 s at a link.
+#[test]
+fn a_line_with_a_lying_relay_delivers_a_late_claim_in_five_minutes() {
+    replay_slow(&[12323], &["chain ends at"]);
 }
 
 /// Directed: the two `the_wait_for_hearsay…` in `device/tests/light/waits.rs`.

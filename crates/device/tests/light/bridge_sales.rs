@@ -265,8 +265,8 @@ fn a_sale_goes_on_while_a_crowd_learns_that_its_payments_are_final() {
     mesh.within(60, |mesh| sends.iter().all(|(payer, send)| mesh.is_final(*payer, send)));
 }
 
-#[test]
-fn wallets_with_nothing_to_ask_do_not_hold_up_the_end_of_a_backlog() {
+/// The backlog of an idle crowd has just ended. The map says of each wallet whether it was last told of a backlog.
+fn idle_crowd_after_backlog(is_lost: fn(usize, &Message) -> bool) -> (Mesh, Rc<RefCell<BTreeMap<Address, bool>>>) {
     let mut mesh = idle_valley(CROWD, 1, LARGE).mesh;
     meet(&mut mesh, is_piece);
     mesh.wait(30);
@@ -281,9 +281,25 @@ fn wallets_with_nothing_to_ask_do_not_hold_up_the_end_of_a_backlog() {
     });
     let count = |has_backlog| said.borrow().values().filter(|it| **it == has_backlog).count();
     mesh.within(130, |_| count(true) == CROWD);
-    mesh.stop_meddling();
+    mesh.meddle(move |from, _, message| if is_lost(from, &message) { Vec::new() } else { vec![message] });
     mesh.within(300, |_| count(false) > 0);
-    mesh.within(15, |_| count(true) == 0);
+    (mesh, said)
+}
+
+#[test]
+fn wallets_with_nothing_to_ask_do_not_hold_up_the_end_of_a_backlog() {
+    let (mut mesh, said) = idle_crowd_after_backlog(|_, _| false);
+    mesh.within(15, |_| !said.borrow().values().any(|has_backlog| *has_backlog));
+}
+
+/// No wallet can free its place, so most stay in the queue.
+#[test]
+fn a_wallet_that_waits_its_turn_hears_of_a_payment_that_is_final_already() {
+    let (mut mesh, said) = idle_crowd_after_backlog(|from, message| from == FIRST && message.purpose() == "queries");
+    let waiting = (FIRST..FIRST + CROWD).find(|wallet| said.borrow()[&mesh.address(*wallet)]).unwrap();
+    let body = fixture::send(mesh.address(waiting), 7);
+    let send = sign_at(&mut mesh, LEDGER, STRANGER, body);
+    mesh.within(10, |mesh| mesh.is_final(waiting, &send));
 }
 
 /// The stall has only the far node's word for the payment, so the name alone does not show that it has lost.
