@@ -295,7 +295,9 @@ fn wallets_with_nothing_to_ask_do_not_hold_up_the_end_of_a_backlog() {
 /// No wallet can free its place, so most stay in the queue.
 #[test]
 fn a_wallet_that_waits_its_turn_hears_of_a_payment_that_is_final_already() {
-    let (mut mesh, said) = idle_crowd_after_backlog(|from, message| from == FIRST && message.purpose() == "queries");
+    let (mut mesh, said) = idle_crowd_after_backlog(|from, message| {
+        from == FIRST && matches!(message, Message::Light(Light::Query { .. } | Light::Cancel(_)))
+    });
     let waiting = (FIRST..FIRST + CROWD).find(|wallet| said.borrow()[&mesh.address(*wallet)]).unwrap();
     let body = fixture::send(mesh.address(waiting), 7);
     let send = sign_at(&mut mesh, LEDGER, STRANGER, body);
