@@ -42,13 +42,8 @@ impl<D: PieceStore> Transfers<D> {
 
     /// Tells the ledger whether it may take those slices. A bundle that is not endorsed once is not offered again on that link.
     pub fn endorse(&mut self, ledger: Peer, bundle: Forwardable, is_endorsed: bool) -> bool {
-        let Some(swarm) = self.swarms.get_mut(&bundle.id) else { return false };
-        // It had most of the blocks by another way, and got the last pieces only for others. The ledger would wait for good.
-        let is_never_admitted = swarm.interest == Interest::Serve
-            && swarm.file.is_complete()
-            && usize::from(bundle.slices) < swarm.file.slices();
-        let slices = Slices { admitted: bundle.slices, is_endorsed: is_endorsed && !is_never_admitted };
-        let member = swarm.members.get_mut(&ledger);
+        let member = self.swarms.get_mut(&bundle.id).and_then(|swarm| swarm.members.get_mut(&ledger));
+        let slices = Slices { admitted: bundle.slices, is_endorsed };
         member.is_some_and(|member| member.tell_slices(ledger, bundle.id, slices, &mut self.out))
     }
 
