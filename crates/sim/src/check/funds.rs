@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::record::{Kind, Record};
+use crate::history::{Entry, Event, Pay};
 
 pub(super) struct Funds<'a> {
     pub enrolled: BTreeSet<&'a str>,
@@ -26,6 +27,9 @@ impl<'a> Funds<'a> {
         for send in record.ledger.values().filter(|block| block.kind == Kind::Send) {
             *least.entry(send.account.as_str()).or_default() -= send.amount();
         }
+        for (payer, cents) in undelivered(record) {
+            *least.entry(payer).or_default() -= i128::from(cents);
+        }
         let enrolled = record.before.values().map(|block| block.account.as_str()).collect();
         Self { enrolled, all_money: mints().map(|mint| mint.amount()).sum(), least, newcomers }
     }
@@ -39,4 +43,23 @@ impl<'a> Funds<'a> {
     pub fn is_possible(&self, account: &str, balance: i128) -> bool {
         self.newcomers.contains(account) || !self.covers(account, balance + 1)
     }
+}
+
+/// If the mesh never settled, the payer and the amount of each order that may have signed a send which the ledger lacks.
+fn undelivered(record: &Record) -> Vec<(&str, u64)> {
+    if record.settled.is_some() {
+        return Vec::new();
+    }
+    let (mut orders, mut delivered) = (BTreeMap::new(), BTreeSet::new());
+    for Entry { node, event, .. } in &record.history {
+        let Event::Pay(Pay { order, call }) = event else { continue };
+        let is_refused = (400..500).contains(&call.status);
+        if call.told.as_ref().is_some_and(|paid| record.ledger.contains_key(&paid.id)) {
+            delivered.insert((node, &order.key));
+        } else if !is_refused {
+            orders.insert((node, &order.key), (record.nodes[node].address.as_str(), order.amount));
+        }
+    }
+    orders.retain(|key, _| !delivered.contains(key));
+    orders.into_values().collect()
 }

@@ -748,3 +748,20 @@ fn the_spendable_balance_is_judged() {
     let line = "{'t':9,'node':'a','event':'account','address':'A','sent':8,'status':200,'told':{'balance':100,'shown':-1,'final_balance':100,'forked':false}}";
     breaks(Promise::Balances, &[("negative", &[("history", "", line)])]);
 }
+
+#[test]
+fn in_a_run_that_never_settled_a_balance_may_leave_out_a_send_that_the_ledger_lacks_and_no_more() {
+    let paid = "{'t':12,'node':'a','event':'pay','key':'k9','to':'B','amount':30,'sent':11,'status':0}";
+    let sixty = "{'t':14,'node':'a','event':'account','address':'A','sent':13,'status':200,'told':{'balance':60,'final_balance':0,'forked':false}}";
+    let (paid, sixty) = (("history", "", paid), ("history", "", sixty));
+    let unsettled = ("history", "'event':'settled'", "'event':'at-rest'");
+    let leaves_out_grant = |edits: &[Edit]| format!("{:?}", judge(edits).breaches).contains("leaves out the grant");
+    assert!(!leaves_out_grant(&[paid, sixty, unsettled]));
+    assert!(leaves_out_grant(&[
+        paid,
+        sixty,
+        unsettled,
+        ("history", "'balance':60,'final_balance':0", "'balance':59,'final_balance':0")
+    ]));
+    assert!(leaves_out_grant(&[sixty, unsettled]) && leaves_out_grant(&[paid, sixty]));
+}
