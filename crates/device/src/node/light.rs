@@ -340,7 +340,7 @@ impl<D: Disk> Role<D> for Light<D> {
     fn catch_up(&mut self, cx: &mut Context<D>) {
         self.wallet.follow(&cx.clock, &cx.transport);
         self.wallet.set_village_starting(cx.start_up.is_village_starting(&cx.clock));
-        self.wallet.drop_needless_errands(&cx.exchange);
+        self.wallet.drop_needless_errands(&cx.clock, &cx.exchange);
     }
 
     fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_light::{Destination, Item, Lookup, Message as Light, Route};
+use kestrel_light::{Destination, Item, Lookup, Message as Light, Route, Want};
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -201,6 +201,71 @@ fn a_payer_behind_an_overloaded_relay_finds_her_payees_by_another_way() {
             mesh[payer].pay(&order).is_ok()
         });
     }
+}
+
+#[test]
+fn a_village_that_comes_in_reach_together_fetches_no_leaves_for_each_other() {
+    let (mut mesh, wallets) = crowd(20);
+    link_up(&mut mesh, &wallets);
+    mesh.wait(60);
+    mesh.cut(GATEWAY, FIRST);
+    mesh.wait(120);
+    let payee = |payer: usize| FIRST + (payer - FIRST + 1) % wallets.len();
+    let sends = Vec::from_iter(wallets.clone().map(|payer| (payer, mesh.pay(payer, payee(payer), 5))));
+    mesh.wait(120);
+    let leaves = Rc::new(Cell::new(0));
+    let counter = leaves.clone();
+    mesh.on_send = Box::new(move |_, to, message, _| {
+        if let (GATEWAY, Message::Light(Light::Query { query, .. })) = (to, message) {
+            let wants = query.question.wants().iter();
+            counter.set(counter.get() + wants.filter(|want| matches!(want.item, Item::Leaf(_))).count());
+        }
+    });
+    mesh.limit_rate(GATEWAY, FIRST, 3000);
+    mesh.join(GATEWAY, FIRST);
+    mesh.within(300, |mesh| {
+        sends.iter().all(|(payer, send)| mesh.is_final(*payer, send) && mesh.is_final(payee(*payer), send))
+    });
+    mesh.wait(60);
+    assert_eq!(leaves.get(), 0);
+}
+
+#[test]
+fn a_look_up_waits_for_only_a_few_of_the_leaves_that_a_wallet_carries() {
+    let (witness, payers) = (FIRST, FIRST + 1..FIRST + 33);
+    let (mut mesh, _) = crowd(33);
+    mesh.join(GATEWAY, witness);
+    payers.clone().for_each(|payer| mesh.join(witness, payer));
+    mesh.wait(60);
+    let strangers = mesh.pay(GATEWAY, payers.start, 5);
+    mesh.wait(10);
+    mesh.cut(GATEWAY, witness);
+    mesh.wait(120);
+    for payer in payers {
+        let send = mesh.pay(payer, GATEWAY, 5);
+        mesh.within(5, |mesh| mesh.is_saved(payer, &send));
+        mesh.cut_off(payer);
+    }
+    mesh.wait(120);
+    // How many leaves each query has wanted for carried blocks, and whether it was for the look-up.
+    let queries = Rc::<RefCell<Vec<(usize, bool)>>>::default();
+    let seen = queries.clone();
+    mesh.on_send = Box::new(move |_, _, message, _| {
+        if let Message::Light(Light::Query { query, .. }) = message {
+            let is_carried = |want: &&Want| matches!(want.item, Item::Leaf(id) if id.seq > 0);
+            let leaves = query.question.wants().iter().filter(is_carried).count();
+            seen.borrow_mut().push((leaves, query.question.blocks().contains(&strangers)));
+        }
+    });
+    mesh.limit_rate(GATEWAY, witness, 3000);
+    mesh.join(GATEWAY, witness);
+    mesh.within(300, |_| queries.borrow().iter().any(|(leaves, _)| *leaves > 0));
+    let sent_before = queries.borrow().len();
+    mesh.within(30, |mesh| mesh[witness].look_up_payment(&strangers) == Lookup::Absent);
+    mesh.wait(120);
+    let queries = queries.take();
+    assert!(queries.iter().all(|(leaves, is_look_up)| *leaves <= if *is_look_up { 0 } else { 4 }), "{queries:?}");
+    assert_eq!(queries.iter().position(|(_, is_look_up)| *is_look_up), Some(sent_before), "{queries:?}");
 }
 
 /// A witness is asked about a stranger's payment, so many seconds after she has asked for the leaves of those whose blocks she has carried.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_device::{Lane, Message};
 use kestrel_lattice::{BlockId, Keyring};
 use kestrel_light::{Message as Light, Way};
+use kestrel_wallet::Check;
 
 use super::routes::claim_to_be_the_ledger;
 use crate::rig::{LEDGER, Mesh};
@@ -291,6 +292,32 @@ fn stalls_far_from_the_ledger_do_not_flood_in_five_minutes_of_overload_but_do_in
     });
     overload_for(&mut mesh, stalls.end, 750, |_| true);
     assert!(sends.iter().all(|(stall, send)| mesh.is_claimed(*stall, send)));
+}
+
+#[test]
+fn under_overload_a_check_is_unanswered_after_a_minute_and_a_later_answer_counts() {
+    let (mut mesh, payer, stall) = (Mesh::new("LGlll"), 3, 4);
+    mesh.chain(&[LEDGER, GATEWAY, 2, payer, stall]);
+    mesh.wait(60);
+    let is_silent = Rc::new(Cell::new(true));
+    let silent = is_silent.clone();
+    mesh.meddle(move |_, to, message| match message {
+        Message::Light(Light::Query { .. } | Light::Supply(..)) | Message::Expedited(_)
+            if to == GATEWAY && silent.get() =>
+        {
+            Vec::new()
+        }
+        Message::Light(Light::Offer(_)) if to == GATEWAY && silent.get() => Vec::new(),
+        _ => vec![message],
+    });
+    let send = mesh.pay(payer, stall, 5);
+    overload_for(&mut mesh, stall + 1, 55, |mesh| mesh.check(stall, &send) == Check::Pending);
+    overload_for(&mut mesh, stall + 1, 10, |_| true);
+    overload_for(&mut mesh, stall + 1, 30, |mesh| {
+        mesh.check(stall, &send) == Check::Unanswered && !mesh.is_claimed(stall, &send)
+    });
+    is_silent.set(false);
+    mesh.within(300, |mesh| mesh.is_claimed(stall, &send));
 }
 
 #[test]

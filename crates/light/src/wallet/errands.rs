@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Keyring};
-use kestrel_sync::{Clock, Meter};
+use kestrel_sync::{Clock, Meter, Timer};
 
 use super::pages::Purpose;
 use super::queries::Asked;
@@ -25,12 +25,14 @@ pub(super) struct Errands {
     /// Of each block's account the newest leaf is wanted, and the blocks between the two.
     open: VecDeque<BlockId>,
     offered_by: Meter,
+    /// Since when the wallet has been cut off with a neighbour's list.
+    listed_since: Option<Duration>,
 }
 
 impl Errands {
     pub fn new() -> Self {
         let offered_by = Meter::new(ERRANDS_A_NEIGHBOUR, Duration::from_hours(24) / ERRANDS_A_NEIGHBOUR);
-        Self { open: VecDeque::new(), offered_by }
+        Self { open: VecDeque::new(), offered_by, listed_since: None }
     }
 
     pub fn add(&mut self, id: BlockId) {
@@ -69,17 +71,27 @@ impl LightWallet {
         }
     }
 
-    /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet. Call it after
-    /// [`LightWallet::follow`].
-    pub fn drop_needless_errands(&mut self, exchange: &Exchange) {
+    /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet. If all have, it needs
+    /// no leaf for the blocks that it has offered them either. Call it after [`LightWallet::follow`].
+    pub fn drop_needless_errands(&mut self, clock: &Clock, exchange: &Exchange) {
         if !self.reaches_ledger() {
+            if !self.errand_lists.is_empty() {
+                self.errands.listed_since.get_or_insert(clock.now());
+            }
             return self.end_page_fetching();
         }
+        let listed_since = self.errands.listed_since.take();
         if self.errand_lists.is_empty() {
             return;
         }
         for (_, neighbour) in exchange.light_links() {
             self.drop_errand_lists_of(neighbour);
+        }
+        // Nobody was left behind. A whole village would otherwise fetch each other's leaves, and fill its road for a minute.
+        // Lists that have only just come do not show that: a wallet gives none until it has been cut off for a while.
+        let were_kept = listed_since.is_some_and(|since| clock.now() >= since + Timer::LongestCheck.period());
+        if were_kept && self.errand_lists.is_empty() {
+            self.spreading.forget_all_from_afar();
         }
     }
 

@@ -140,7 +140,8 @@ impl LightWallet {
     /// The check that certified nodes' words give a provisional payment. None if they leave it unchecked.
     pub(super) fn certified_check(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         if self.checks.is_pending(send) {
-            return Some(Check::Pending);
+            let is_late = self.checks.is_late(send) && entry.claim.is_none();
+            return Some(if is_late { Check::Unanswered } else { Check::Pending });
         }
         match self.check_by_opinion(send, entry) {
             // Only a gateway sees the payments of every village. Two kiosks could each pass one half of a double spend.

@@ -354,6 +354,13 @@ impl LightWallet {
         }
     }
 
+    /// Whether a node has called another account's block final, and the wallet wants its leaf only to pass that on.
+    pub(super) fn wants_only_carried_leaf(&self, id: &BlockId) -> bool {
+        let Some(watch) = self.watches.get(id) else { return false };
+        let is_for_owner = self.open_entry(id).is_some() || self.watches.incoming.contains(id);
+        self.watches.is_called_final(id) && !is_for_owner && self.wants_leaf(id, watch)
+    }
+
     /// Whether the leaf of another account would settle its watched block, or the blocks before it.
     fn wants_leaf(&self, id: &BlockId, watch: &Watch) -> bool {
         let Some(theirs) = watch.theirs() else { return false };
