@@ -51,7 +51,7 @@ pub use roll_up::RollUp;
 pub use rule::{
     BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, FORWARDING_MINUTE,
     Forcing, HeadKey, Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED,
-    ResolvedCheckpoint, RollUpSigner, Unclosable, Verdict, Winners, second_receive_among,
+    ResolvedCheckpoint, RollUpSigner, STEP_BLOCKS, Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

@@ -497,10 +497,11 @@ impl Settlement {
             let (entry, away) = self.finish_entry(lattice, (content, Kept::new()), true, is_admitting)?;
             return Some((entry, Away { has_estate_blocks: true, ..away }));
         }
+        let most = lattice.blocks_for_checkpoint(self.settings.most);
         let proposal = if is_admitting {
-            lattice.propose(self.settings.most)
+            lattice.propose(most)
         } else {
-            lattice.propose_forcing(self.settings.most, |send| self.deadline.forcing(lattice, &self.notes, send))
+            lattice.propose_forcing(most, |send| self.deadline.forcing(lattice, &self.notes, send))
         };
         self.deadline.note_postponed(lattice, &proposal.postponed);
         if proposal.postings.is_empty() && !self.closings.has_unrecorded() {

@@ -38,11 +38,13 @@ const STEP: u64 = 8;
 /// The window for steps, which keeps a long circuit busy.
 const STEP_WINDOW: u64 = 6 * STEP;
 /// So many of a backlog's checkpoints cover an uplink's round trip. Any more are queued on it.
-const IN_FLIGHT: u64 = 4;
+pub(crate) const IN_FLIGHT: u64 = 4;
 /// A paced push can be longer than a step, so an uplink takes steps only if its ends are further apart than this.
 const UPLINK_LEAD: u64 = 2 * STEP;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
 const LARGEST: usize = 32 << 10;
+/// A checkpoint cannot be split, so a step may be this large if the session that it saves would cost more.
+const LARGEST_STEP: usize = 3 * LARGEST;
 /// While pushes come down a circuit, their source hears of one checkpoint in so many. Every relay pays for that news.
 const TOLD_EVERY: u64 = 6;
 /// After a push has failed, so many come with all their blocks.
@@ -120,6 +122,8 @@ struct Link {
     is_waiting: bool,
     /// While the ends are far enough apart for steps: the least number of checkpoints between them, and when they reached that.
     closest: Option<(u64, Duration)>,
+    /// While the ledger has more than a step's blocks for it: its count, and since when it has had that.
+    draining: Option<(u64, Duration)>,
 }
 
 impl Link {
@@ -290,6 +294,19 @@ impl Feed {
         link.left_at.is_none() && link.failed_at.is_none() && !clock.expired(Timer::UsualLag, since)
     }
 
+    /// Whether this is the ledger, and the gateway with this count is taking a burst of blocks in steps. The ledger may still be
+    /// signing that burst, so it is enough that the count rises.
+    pub fn is_draining(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, peer: Peer, theirs: u64) -> bool {
+        let Some(link) = self.links.get_mut(&peer) else { return false };
+        if self.role != Role::Ledger || link.left_at.is_some() || !steps::exceeds_a_step(lattice, theirs) {
+            link.draining = None;
+            return false;
+        }
+        link.draining.take_if(|(count, _)| *count < theirs);
+        let (_, since) = *link.draining.get_or_insert((theirs, clock.now()));
+        !clock.expired(Timer::UsualLag, since)
+    }
+
     /// The peers that need a session, since one end has fallen too far behind for a push. One burst is enough for that.
     pub fn take_left_behind(&mut self) -> Vec<Peer> {
         std::mem::take(&mut self.left_behind)
@@ -370,6 +387,13 @@ impl Feed {
                 *bundled_to = ours;
             }
             self.out.push((peer, push));
+        } else if is_ledger
+            && left_at.is_none()
+            && let Some(Step { last, delta }) = self.shared_steps.after(lattice, after)
+        {
+            *sent = last;
+            self.out.push((peer, Message::Delta(after, delta)));
+            clock.wake_after(Timer::NextSlice);
         } else {
             *left_at = Some(after);
             self.left_behind.push(peer);
@@ -408,7 +432,7 @@ impl Feed {
 }
 
 fn admit_delta(lattice: &mut Lattice<impl BlockStore>, after: u64, bytes: &[u8]) -> bool {
-    bytes.len() <= LARGEST && delta::admit(lattice, after, bytes).is_some()
+    bytes.len() <= LARGEST_STEP && delta::admit(lattice, after, bytes).is_some()
 }
 
 fn takes_steps(peer: Peer, is_uplink: bool, checkpoints_apart: u64) -> bool {
@@ -432,7 +456,10 @@ fn pack(lattice: &Lattice<impl BlockStore>, after: u64, was_gossiped: impl Fn(Re
         return Some(Message::Delta(after, delta));
     }
     blocks.retain(|at| heads.get(&lattice.fields(*at).account).is_none_or(|head| at > head));
-    let missing = MissingSet { mark: lattice.len(), blocks, checkpoint: after, ..MissingSet::default() };
+    // A receive can be anchored before its send, which the subscriber may then lack.
+    let sources = blocks.iter().filter_map(|at| lattice.source(*at, &lattice.record(*at)));
+    let deferred = sources.filter(|send| !lattice.is_anchored(*send)).collect();
+    let missing = MissingSet { mark: lattice.len(), blocks, deferred, checkpoint: after, ..MissingSet::default() };
     let bundle = Draft::extract(lattice, &missing).encode();
     if bundle.len() <= LARGEST { Some(Message::Push(after, bundle)) } else { None }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kestrel_device::{Message, SettlementState};
-use kestrel_lattice::StoredProof;
+use kestrel_lattice::{Block, BlockId, Run, StoredProof};
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, feed, gossip};
 
@@ -267,6 +267,86 @@ fn gateways_that_have_fallen_behind_at_different_checkpoints_share_their_steps()
     mesh.until(is_settled);
     // One for each gateway's start, and then those that all share.
     assert!((8..=16).contains(&steps.borrow().len()), "{steps:?}");
+}
+
+/// Gives the ledger those of a trade's blocks that `picks` picks by their signer.
+fn give_ledger(mesh: &mut Mesh, trade: &History, picks: impl Fn(u64) -> bool) {
+    mesh.phones[LEDGER].admit(|lattice| {
+        for (_, id, block) in trade.blocks[SHARED.blocks.len()..].iter().filter(|(who, ..)| picks(*who)) {
+            lattice.insert(id, block, Some(&StoredProof::default()));
+        }
+    });
+}
+
+/// Only the feed can bring the gateway anything.
+fn drop_all_but_the_feed(mesh: &mut Mesh) {
+    mesh.meddler = Box::new(|_, message| match message {
+        Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoints(_)) => vec![],
+        _ if is_frame(&message) => vec![],
+        _ => vec![message],
+    });
+}
+
+#[test]
+fn the_feed_brings_receives_that_were_anchored_before_their_sends() {
+    // The first fits a push, and the second takes steps.
+    for (people, payments) in [(40..42, 40), (40..400, 5000)] {
+        let (mut mesh, trade) = (settled_star(1), SHARED.trade(people, payments));
+        // The enrolments came in a session, and the feed takes over with the next push.
+        mesh.pay(1).unwrap();
+        mesh.until(is_settled);
+        drop_all_but_the_feed(&mut mesh);
+        give_ledger(&mut mesh, &trade, |who| who % 3 != 2);
+        for _ in 0..3 {
+            anchor_up_to(&mut mesh, 2500);
+        }
+        give_ledger(&mut mesh, &trade, |who| who % 3 == 2);
+        let began = mesh.now.as_secs_f64();
+        let took = mesh.until(|mesh| is_level(mesh, 1) || mesh.now.as_secs_f64() > began + 30.0) - began;
+        assert!(took < 30.0, "{payments} payments: checkpoint {}", mesh.phones[1].lattice().last_checkpoint().0);
+    }
+}
+
+#[test]
+fn the_ledger_joins_no_reconciliation_while_steps_bring_the_gateway_a_burst() {
+    let mut mesh = settled_star(1);
+    mesh.cut_off(1);
+    // A step takes this link longer than the gateway waits, which is a reason for a session.
+    mesh.join(LEDGER, 1, 3000);
+    mesh.until(|mesh| mesh.now.as_secs() >= 30);
+    let senders = record(&mut mesh, |from, message| if is_frame(message) { Some(from) } else { None });
+    give_ledger(&mut mesh, &SHARED.trade(40..400, 8000), |_| true);
+    while mesh.phones[LEDGER].lattice().provisional() > 0 {
+        let most = mesh.phones[LEDGER].lattice().blocks_for_checkpoint(20_000);
+        anchor_up_to(&mut mesh, most);
+    }
+    mesh.until(|mesh| mesh.phones[LEDGER].lattice().len() - mesh.phones[1].lattice().len() < 10_000);
+    assert!(!senders.borrow().contains(&LEDGER));
+    mesh.until(is_settled);
+}
+
+#[test]
+fn a_new_block_does_not_bring_the_ledger_a_receive_before_its_send_in_a_small_backlog() {
+    let mut mesh = settled_star(1);
+    mesh.cut_off(1);
+    let trade = SHARED.trade(40..400, 400);
+    let (backlog, new) = trade.blocks[SHARED.blocks.len()..].split_at(600);
+    let publish = |mesh: &mut Mesh, blocks: &[(u64, BlockId, Block)]| {
+        for (who, id, block) in blocks {
+            let run = Run::of_block(block.clone(), mesh.fixture.key(*who).sign_block(id));
+            mesh.phones[1].publish(&run);
+        }
+    };
+    publish(&mut mesh, backlog);
+    mesh.until(|mesh| mesh.now.as_secs() >= 21);
+    mesh.meddler = Box::new(|_, message| if is_frame(&message) { vec![] } else { vec![message] });
+    mesh.join(LEDGER, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() >= 25);
+    publish(&mut mesh, new);
+    mesh.until(|mesh| mesh.now.as_secs() >= 28);
+    let ledger = mesh.phones[LEDGER].lattice();
+    assert!(ledger.len() as usize > SHARED.blocks.len(), "the payments of other accounts pass");
+    assert_eq!(ledger.waiting().count(), 0);
 }
 
 #[test]

@@ -12,6 +12,8 @@ use crate::{Acct, BlockId, BlockStore, Chain, Checkpoint, Hash, Ref, RollUp};
 
 /// The most blocks that go with one push of the latest checkpoints.
 pub const RECENTLY_ANCHORED: usize = 1 << 14;
+/// The feed's steps have no more blocks than this, unless a single checkpoint has. So many fit a push with room to spare.
+pub const STEP_BLOCKS: usize = 4096;
 /// The blocks of the latest checkpoints are remembered, up to this many. That is over two minutes of the peak.
 const RECENT_BLOCKS: usize = 4 * RECENTLY_ANCHORED;
 /// And of no more checkpoints than this.
@@ -230,6 +232,12 @@ impl<S: BlockStore> Lattice<S> {
     pub fn anchored_since(&self, number: u64) -> Option<impl Iterator<Item = Ref>> {
         let (recent, wanted) = (&self.checkpoints.recent.anchored, self.last_checkpoint().0.checked_sub(number)?);
         Some(recent.range(recent.len().checked_sub(usize::try_from(wanted).ok()?)?..).flatten().copied())
+    }
+
+    /// How many blocks the ledger's next checkpoint should have, of the `most` that it may. The feed cannot split a checkpoint,
+    /// so each must fit a step, unless more is waiting than steps could bring.
+    pub fn blocks_for_checkpoint(&self, most: usize) -> usize {
+        if self.provisional() as usize <= RECENT_BLOCKS { most.min(STEP_BLOCKS) } else { most }
     }
 
     /// The blocks that one checkpoint anchored. It is empty if that is too far back to remember.

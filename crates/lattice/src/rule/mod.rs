@@ -42,7 +42,7 @@ pub use backlogs::{Comparison, HeadKey, NamedHead, NamedHeads};
 use chain::WinnerChain;
 pub use chain::Winners;
 use checkpoints::Checkpoints;
-pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
+pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint, STEP_BLOCKS};
 use claims::Claims;
 pub use conflicts::second_receive_among;
 use counts::Counts;

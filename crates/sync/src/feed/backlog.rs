@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use kestrel_lattice::{BlockStore, Fields, Lattice, RECENTLY_ANCHORED, Ref, RefRanges};
 
-use super::LARGEST;
+use super::LARGEST_STEP;
 use crate::MissingSet;
 use crate::bundle::{Draft, NextCheckpoints};
 
@@ -19,8 +19,6 @@ const REMEMBERED_RANGES: usize = 1 << 18;
 const STEP_HEADS: usize = 2048;
 const STEP_BLOCKS: usize = 2048;
 const STEP_CHECKPOINTS: usize = 64;
-/// One checkpoint may name 20,000 heads, and cannot be split.
-const LARGEST_STEP: usize = 3 * LARGEST;
 /// A delta is as small if the subscriber holds fewer of its blocks than this.
 const LEAST_HELD: usize = 256;
 /// The gateways of one valley want the same steps, and so many are kept for them.

@@ -36,6 +36,12 @@ const ONE_WHOLE_IN: usize = 8;
 
 /// The checkpoints after one number and up to another, unless a bundle would do better.
 pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) -> Option<Vec<u8>> {
+    let (bytes, is_bundle_smaller) = encode_any(lattice, after, last)?;
+    if is_bundle_smaller { None } else { Some(bytes) }
+}
+
+/// The same, unless that is only because of claims that come before their sends. It also says whether that is so.
+pub(super) fn encode_any(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) -> Option<(Vec<u8>, bool)> {
     let (past, network) = (Past::at(lattice, after)?, lattice.network());
     if last - after > MOST_CHECKPOINTS || network.is_before_handover(after + 1) || network.is_repeat(after + 1) {
         return None;
@@ -59,7 +65,11 @@ pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) 
         }
         stream.signature(if link.is_signed { checkpoint.signature } else { Signature::default() });
     }
-    if stream.whole_blocks * ONE_WHOLE_IN > stream.blocks.len() { None } else { Some(stream.coder.finish()) }
+    if (stream.whole_blocks - stream.early_claims) * ONE_WHOLE_IN > stream.blocks.len() {
+        return None;
+    }
+    let is_bundle_smaller = stream.whole_blocks * ONE_WHOLE_IN > stream.blocks.len();
+    Some((stream.coder.finish(), is_bundle_smaller))
 }
 
 /// Inserts what follows this number, and settles. None if it is corrupt or forged, and the lattice is then unchanged.
@@ -120,6 +130,8 @@ struct Stream<'a, C, S> {
     heads: BTreeMap<Address, BlockId>,
     rounds: usize,
     whole_blocks: usize,
+    /// How many of those a writer has found to be claims whose sends come later.
+    early_claims: usize,
     most_blocks: usize,
 }
 
@@ -152,6 +164,7 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
             heads: BTreeMap::new(),
             rounds: 0,
             whole_blocks: 0,
+            early_claims: 0,
             most_blocks: RECENTLY_ANCHORED,
         }
     }
@@ -172,6 +185,7 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
     /// Codes one checkpoint's blocks, and returns its heads.
     fn checkpoint(&mut self, mut pending: Pending) -> Option<Vec<BlockId>> {
         let first = self.blocks.len();
+        let lasts = BTreeMap::from_iter(pending.iter().filter_map(|(account, it)| Some((*account, it.back()?.seq))));
         self.models.is_first_round = true;
         while self.models.has_round.code(&mut self.coder, !pending.is_empty()) {
             let before = self.blocks.len();
@@ -180,7 +194,7 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
             self.old_claims(&mut pending)?;
             // A claim may only be waiting for its send, so a block goes whole once nothing else can.
             let is_stuck = self.blocks.len() == before;
-            self.whole_blocks(&mut pending, is_stuck)?;
+            self.whole_blocks(&mut pending, &lasts, is_stuck)?;
             self.rounds += 1;
             if self.blocks.len() == before || self.rounds > MOST_ROUNDS {
                 return None;
@@ -262,9 +276,16 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
         Some(())
     }
 
-    fn whole_blocks(&mut self, pending: &mut Pending, is_stuck: bool) -> Option<()> {
-        let mut encoded = Vec::new();
-        if is_stuck {
+    /// `lasts` has each account's last sequence number in this checkpoint. A claim whose send comes later still goes at once, or
+    /// all the claims that wait behind it would go whole too.
+    fn whole_blocks(&mut self, pending: &mut Pending, lasts: &BTreeMap<Address, u32>, is_stuck: bool) -> Option<()> {
+        let mut encoded = take(pending, |block| {
+            let source = block.source_id()?;
+            let last = lasts.get(&source.account).copied().or_else(|| Some(self.head(&source.account)?.seq));
+            if last < Some(source.seq) { postcard::to_stdvec(block).ok() } else { None }
+        });
+        self.early_claims += encoded.len();
+        if is_stuck && encoded.is_empty() {
             encoded =
                 take(pending, |block| block.source_id().map_or_else(|| postcard::to_stdvec(block).ok(), |_| None));
         }

@@ -2,12 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{BlockStore, Lattice};
+use kestrel_lattice::{BlockStore, Lattice, STEP_BLOCKS};
 
-use super::{LARGEST, STEP, delta};
-
-/// The ledger's steps have no more blocks than this, unless a single checkpoint has. So many fit a push with room to spare.
-const STEP_BLOCKS: usize = 4096;
+use super::{LARGEST, LARGEST_STEP, STEP, delta};
 
 /// Some checkpoints and their blocks.
 #[derive(Clone)]
@@ -19,12 +16,27 @@ pub(super) struct Step {
 impl Step {
     /// The checkpoints after one number, up to another and then to one that has kept its signature.
     pub fn new(lattice: &Lattice<impl BlockStore>, after: u64, at_least_to: u64) -> Option<Self> {
-        let counted = lattice.last_checkpoint().0;
-        let is_signed = |number: &u64| lattice.checkpoints_numbered(*number).any(|it| it.is_signed());
-        let last = (at_least_to..counted).find(is_signed).unwrap_or(counted);
+        let last = next_signed(lattice, at_least_to);
         let delta = delta::encode(lattice, after, last)?;
         if delta.len() <= LARGEST { Some(Self { last, delta }) } else { None }
     }
+
+    /// The same at the ledger, where a step that fails sends every gateway into a session. So it may be larger, and have any
+    /// number of claims that come before their sends.
+    fn for_gateways(lattice: &Lattice<impl BlockStore>, after: u64, at_least_to: u64) -> Option<Self> {
+        let last = next_signed(lattice, at_least_to);
+        let (delta, _) = delta::encode_any(lattice, after, last)?;
+        // Larger checkpoints are part of a backlog that shared bundles bring in fewer bytes.
+        let blocks = blocks_after(lattice, after).saturating_sub(blocks_after(lattice, last));
+        let largest = if blocks <= STEP_BLOCKS { LARGEST_STEP } else { LARGEST };
+        if delta.len() <= largest { Some(Self { last, delta }) } else { None }
+    }
+}
+
+fn next_signed(lattice: &Lattice<impl BlockStore>, first: u64) -> u64 {
+    let counted = lattice.last_checkpoint().0;
+    let is_signed = |number: &u64| lattice.checkpoints_numbered(*number).any(|it| it.is_signed());
+    (first..counted).find(is_signed).unwrap_or(counted)
 }
 
 /// The ledger's steps, by the number that each follows. Its gateways fall behind together, and it has no time to code the
@@ -38,7 +50,8 @@ impl SharedSteps {
         let step = self.0.entry(after).or_insert_with(|| {
             let (all, end) = (blocks_after(lattice, after), (after + 1).next_multiple_of(STEP));
             let fits = |last: &u64| all.saturating_sub(blocks_after(lattice, *last)) <= STEP_BLOCKS;
-            Step::new(lattice, after, (after + 1..=end).rfind(fits).unwrap_or(after + 1))
+            let several = (after + 2..=end).rfind(fits).and_then(|last| Step::for_gateways(lattice, after, last));
+            several.or_else(|| Step::for_gateways(lattice, after, after + 1))
         });
         step.clone()
     }

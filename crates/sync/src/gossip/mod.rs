@@ -46,7 +46,7 @@ use sources::Sources;
 pub use sources::missing_funds;
 
 use crate::cap::Reserves;
-use crate::{BadRun, Clock, Peer, Role, Run};
+use crate::{BadRun, Clock, Peer, Role, Run, feed};
 
 /// The most requests for blocks that are open with one peer.
 const WINDOW: usize = 128;
@@ -287,10 +287,17 @@ impl Gossip {
         let is_paused = |peer| self.paused.contains(&peer);
         self.checkpoints.poll(clock, lattice, &mut self.fetcher, is_paused, &mut self.out);
         self.announcer.poll(clock, lattice, upstream, &mut self.out);
-        self.sources
-            .poll(clock, lattice, &mut self.fetcher, upstream.is_some(), |peer| self.awaits_slice || is_paused(peer));
+        let stepping = upstream.filter(|peer| self.is_ledger_ahead(lattice, *peer));
+        let is_bringing = |peer| self.awaits_slice || is_paused(peer) || stepping == Some(peer);
+        self.sources.poll(clock, lattice, &mut self.fetcher, upstream.is_some(), is_bringing);
         self.fetcher.poll(clock, lattice, &mut self.out);
         std::mem::take(&mut self.out)
+    }
+
+    /// Whether this peer is the ledger, and has signed more than an uplink has in flight. Most missing sources come with those.
+    fn is_ledger_ahead(&self, lattice: &Lattice<impl BlockStore>, peer: Peer) -> bool {
+        let role = self.fetcher.links.get(&peer).map(|link| Role::of(lattice.network(), &link.address));
+        role == Some(Role::Ledger) && self.tip(peer) > Some(lattice.last_checkpoint().0 + feed::IN_FLIGHT)
     }
 
     /// Runs one admission, and announces what it has inserted.

@@ -10,9 +10,9 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use crate::{Clock, Timer};
 
 /// A larger backlog is left to a bundle, which takes a twentieth of the bytes. This is nine minutes of a catchment's peak.
-const LARGEST: u32 = 4096;
-/// It is looked for among so many of the newest blocks.
-const SEARCHED: u32 = 16 * LARGEST;
+pub(super) const LARGEST: u32 = 4096;
+/// It is looked for among so many of the newest blocks. The feed may have brought the other gateways' backlogs since.
+const SEARCHED: u32 = 64 * LARGEST;
 /// So many go in each [`Timer::Announce`], which about fills an uplink of 10 KB/s.
 const AT_ONCE: usize = 24;
 

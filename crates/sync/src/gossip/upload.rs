@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 
-use super::reannounce::Reannouncer;
+use super::reannounce::{self, Reannouncer};
 use super::{BACKLOG, Form, Name, Want};
 
 /// A block that the ledger has asked for earns one point, up to this many.
@@ -52,9 +52,18 @@ impl Uploads {
 
     /// Whether the ledger has nearly all that leads to a block, so that the gossip would fetch no part of a backlog for it.
     pub fn may_pass_hold(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
-        let account = lattice.fields(at).account;
-        let is_at_ledger = |at: Ref| lattice.is_anchored(at) || self.announced.get(&account) >= Some(&at);
-        !lattice.is_forked(account) && lattice.lineage(at).take(LONGEST_PAST_HOLD + 1).any(is_at_ledger)
+        let is_at_ledger =
+            |at: Ref| lattice.is_anchored(at) || self.announced.get(&lattice.fields(at).account) >= Some(&at);
+        let is_short = lattice.lineage(at).take(LONGEST_PAST_HOLD + 1).any(is_at_ledger);
+        if lattice.is_forked(lattice.fields(at).account) || !is_short {
+            return false;
+        }
+        if lattice.provisional() > reannounce::LARGEST {
+            return true;
+        }
+        // A small backlog is there in seconds. A receive that is anchored before its send takes thirty times the bytes on every downlink.
+        let brought = lattice.lineage(at).take_while(|at| !is_at_ledger(*at));
+        brought.filter_map(|at| lattice.source(at, &lattice.record(at))).all(is_at_ledger)
     }
 }
 

@@ -133,7 +133,7 @@ impl<D: PieceStore> Sessions<D> {
         let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
         let is_crowded = self.admission.as_ref().is_some_and(|admission| admission.is_crowded);
         let joins = matches!(session.phase, Phase::Invited { .. }) && is_steady && !is_crowded && trigger.may_join(cx);
-        let joins = joins && self.has_room_to_reconcile(cx, peer, false);
+        let joins = joins && self.has_room_to_reconcile(cx, peer, false) && !self.waits_for_feed(peer);
         let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
         let is_free = is_free && self.has_room_to_reconcile(cx, peer, true);
         let starts = self.link(peer).trigger.is_due(cx, is_free);
@@ -309,7 +309,16 @@ impl<D: PieceStore> Sessions<D> {
         // A gateway that has restarted would start a session before its news of its bundle had been answered.
         let is_bringing = || trigger.theirs.is_none() || self.transfers.is_bringing(cx.clock, peer);
         let awaits_turn = matches!(session.phase, Phase::Invited { .. }) && self.is_ledger_full(cx);
-        admission.is_holding || admission.is_crowded || is_packing || awaits_turn || is_bringing()
+        let is_loaded = admission.is_holding || admission.is_crowded;
+        is_loaded || is_packing || awaits_turn || self.waits_for_feed(peer) || is_bringing()
+    }
+
+    /// Whether this is the ledger, and reconciles with a gateway only once steps have brought that level. The frames would queue
+    /// behind the steps. A gateway that is kept waiting announces its own blocks meanwhile.
+    fn waits_for_feed(&self, peer: Peer) -> bool {
+        let Link { session, trigger, .. } = &self.links[&peer];
+        let has_not_begun = session.is_idle() || matches!(session.phase, Phase::Invited { .. });
+        self.admission.is_some() && trigger.is_left_to_feed && has_not_begun
     }
 
     /// A gateway whose bundle is all here has no news, though its link is new and no session has shown that.

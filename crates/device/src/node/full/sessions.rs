@@ -139,7 +139,10 @@ impl<D: Disk> Full<D> {
             }
             let apart = self.gossip.tip(peer).map_or(0, |tip| tip.abs_diff(self.counted.0));
             let role = kestrel_sync::Role::of(self.lattice.network(), &neighbour.address);
-            self.sessions.leave_to_feed(peer, self.feed.is_levelling(&cx.clock, peer, role, apart));
+            let is_levelling = self.feed.is_levelling(&cx.clock, peer, role, apart);
+            let is_draining =
+                self.gossip.tip(peer).is_some_and(|tip| self.feed.is_draining(&cx.clock, &self.lattice, peer, tip));
+            self.sessions.leave_to_feed(peer, is_levelling || is_draining);
             if self.ledger.is_some() || role.anchors() {
                 self.sessions.note_counted(peer, self.gossip.tip(peer).unwrap_or(0));
             }
