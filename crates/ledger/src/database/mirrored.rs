@@ -31,14 +31,12 @@ impl<B: Database> Database for Mirrored<B> {
         let [(behind, shorter, name), (tip, longer, _)] = copies;
         if behind.number < tip.number {
             tracing::warn!("the {name} copy of the database ends at {} of {}: refilling it", behind.number, tip.number);
-        } else if behind != tip {
-            return Err(DatabaseError::Diverged(tip.number));
-        }
-        for number in behind.number + 1..=tip.number {
-            match shorter.append(&longer.entry(number)?) {
-                Err(DatabaseError::Overtaken) => return Err(DatabaseError::Diverged(number - 1)),
+            match shorter.append_all(&mut (behind.number + 1..=tip.number).map(|number| longer.entry(number))) {
+                Err(DatabaseError::Overtaken) => return Err(DatabaseError::Diverged(shorter.tip()?.number)),
                 other => other?,
             }
+        } else if behind != tip {
+            return Err(DatabaseError::Diverged(tip.number));
         }
         Ok(tip)
     }
