@@ -350,18 +350,15 @@ impl Feed {
                 return clock.wake_after(Timer::NextSlice);
             }
         }
-        let has_burst = is_ledger && left_at.is_none() && steps::exceeds_a_step(lattice, after);
+        let has_burst = (is_ledger || peer.is_circuit()) && left_at.is_none() && steps::exceeds_a_step(lattice, after);
         let is_stepping = has_burst || takes_steps(peer, is_ledger, ours.saturating_sub(after));
         let window = if peer.is_circuit() || is_stepping { STEP_WINDOW } else { WINDOW };
         if after >= ours || after - theirs >= window || *left_at == Some(after) {
             return;
         }
         if is_stepping {
-            let step = if is_ledger {
-                self.shared_steps.after(lattice, after)
-            } else {
-                Step::new(lattice, after, after + STEP)
-            };
+            let step =
+                if is_ledger { self.shared_steps.after(lattice, after) } else { Step::for_circuit(lattice, after) };
             if let Some(Step { last, delta }) = step {
                 *sent = last;
                 self.out.push((peer, Message::Delta(after, delta)));

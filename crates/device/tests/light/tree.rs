@@ -200,3 +200,27 @@ fn a_backlog_of_two_minutes_comes_down_the_tree_in_steps() {
         assert!(sent.iter().filter(is_step).count() >= 120 / 8);
     }
 }
+
+#[test]
+fn a_burst_that_does_not_fit_one_step_comes_down_the_tree_in_smaller_ones() {
+    let (mut mesh, near, far) = (Mesh::new("LGlFlF"), 3, 5);
+    mesh.chain(&[LEDGER, 1, 2, near, 4, far]);
+    mesh.wait(20);
+    mesh.cut(1, 2);
+    for second in 0..120 {
+        let payments = if (16..24).contains(&second) { 100 } else { 1 };
+        for _ in 0..payments {
+            mesh.pay(1, 6, 1);
+        }
+        mesh.wait(1);
+    }
+    mesh[1].take_sent_on_circuits();
+    mesh[near].take_sent_on_circuits();
+    mesh.join(1, 2);
+    mesh.within(10, |mesh| mesh[far].lattice().last_checkpoint() == mesh[LEDGER].lattice().last_checkpoint());
+    for parent in [1, near] {
+        let sent = mesh[parent].take_sent_on_circuits();
+        let is_step = |it: &&Message| matches!(it, Message::Feed(feed::Message::Delta(..)));
+        assert!(sent.iter().filter(is_step).count() >= 120 / 8, "node {parent} fell back on a session");
+    }
+}

@@ -14,16 +14,19 @@ pub(super) struct Step {
 }
 
 impl Step {
-    /// The checkpoints after one number, up to another and then to one that has kept its signature.
-    pub fn new(lattice: &Lattice<impl BlockStore>, after: u64, at_least_to: u64) -> Option<Self> {
-        let last = next_signed(lattice, at_least_to);
-        let delta = delta::encode(lattice, after, last)?;
-        if delta.len() <= LARGEST { Some(Self { last, delta }) } else { None }
+    /// [`STEP`] checkpoints after a number, and then any up to one that has kept its signature. If those are too much for a
+    /// push, it ends at the first signature. A session in its place would fill the road for minutes at each level of the tree.
+    pub fn for_circuit(lattice: &Lattice<impl BlockStore>, after: u64) -> Option<Self> {
+        let last = next_signed(lattice, after + STEP);
+        match delta::encode(lattice, after, last) {
+            Some(delta) if delta.len() <= LARGEST => Some(Self { last, delta }),
+            _ => Self::large(lattice, after, after + 1),
+        }
     }
 
-    /// The same at the ledger, where a step that fails sends every gateway into a session. So it may be larger, and have any
+    /// A step that fails sends its subscribers into sessions. So this one may be larger than a push, and have any
     /// number of claims that come before their sends.
-    fn for_gateways(lattice: &Lattice<impl BlockStore>, after: u64, at_least_to: u64) -> Option<Self> {
+    fn large(lattice: &Lattice<impl BlockStore>, after: u64, at_least_to: u64) -> Option<Self> {
         let last = next_signed(lattice, at_least_to);
         let (delta, _) = delta::encode_any(lattice, after, last)?;
         // Larger checkpoints are part of a backlog that shared bundles bring in fewer bytes.
@@ -50,8 +53,8 @@ impl SharedSteps {
         let step = self.0.entry(after).or_insert_with(|| {
             let (all, end) = (blocks_after(lattice, after), (after + 1).next_multiple_of(STEP));
             let fits = |last: &u64| all.saturating_sub(blocks_after(lattice, *last)) <= STEP_BLOCKS;
-            let several = (after + 2..=end).rfind(fits).and_then(|last| Step::for_gateways(lattice, after, last));
-            several.or_else(|| Step::for_gateways(lattice, after, after + 1))
+            let several = (after + 2..=end).rfind(fits).and_then(|last| Step::large(lattice, after, last));
+            several.or_else(|| Step::large(lattice, after, after + 1))
         });
         step.clone()
     }
