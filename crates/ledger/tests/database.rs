@@ -293,14 +293,20 @@ fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
     economy.show(&mut process.lattice);
     let (mut head, mut notes) = (economy.blocks[ACCOUNTS as usize].0, NoteChanges::new());
     let payee = fixture.address(1);
-    for turn in 0..16_000 {
+    // Only a backlog that is too long for the feed gets checkpoints of the full size.
+    for turn in 0..66_000 {
         let block = Block::after(&head, if turn % 2 == 0 { mint(1) } else { send(payee, 1) });
         head = fixture.network.id(&block);
         process.lattice.insert(&head, &block, Some(&StoredProof::default()));
-        notes.insert(Note::Waiting(head), Some(turn));
+        if turn < 16_000 {
+            notes.insert(Note::Waiting(head), Some(turn));
+        }
     }
     process.lattice.update();
-    process.finish(&mut source);
+    while process.lattice.last_checkpoint().0 == 0 {
+        process.step(&mut source).unwrap();
+    }
+    assert_eq!(source.postings(0, 50_000).unwrap().len(), settings.most);
     notes.insert(Note::Notaries, Some(1));
     source.write_notes(&notes).unwrap();
     for place in Place::all(&fixture.network) {
@@ -312,6 +318,26 @@ fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
             assert!(database.postings(skip, most) == source.postings(skip, most), "{skip} {most}");
         }
     }
+}
+
+#[test]
+fn a_burst_is_anchored_in_checkpoints_that_each_fit_a_step_of_the_feed() {
+    let economy = Economy::new(0);
+    let fixture = &economy.fixture;
+    let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
+    process.restart(fixture, Settings { most: Settings::DEFAULT.most, ..SETTINGS });
+    economy.show(&mut process.lattice);
+    let mut head = economy.blocks[ACCOUNTS as usize].0;
+    for _ in 0..9000 {
+        let block = Block::after(&head, mint(1));
+        head = fixture.network.id(&block);
+        process.lattice.insert(&head, &block, Some(&StoredProof::default()));
+    }
+    process.lattice.update();
+    process.finish(&mut database);
+    let postings = database.postings(0, 50_000).unwrap();
+    let largest = postings.chunk_by(|a, b| a.checkpoint == b.checkpoint).map(<[_]>::len).max();
+    assert!(postings.len() > 9000 && largest == Some(kestrel_lattice::STEP_BLOCKS), "{largest:?}");
 }
 
 /// SQLite has no checksums, so its own check passes a changed number.
