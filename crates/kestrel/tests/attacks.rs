@@ -146,7 +146,7 @@ fn checksum_dead_blocks_whose_hashes_cancel_still_reach_every_node() {
     let all = [&ledger, &gateway, &phone, &far_gateway, &far];
     eventually("every node has both pairs", || all.iter().all(|node| blocks(node) == before + 4));
     for node in all {
-        assert_eq!(node.get(&format!("accounts/{}", cheat.head.account)).1["forked"], true);
+        assert_eq!(node.account(&cheat.head.account)["forked"], true);
     }
     finality_goes_on(&cluster, &far, &all);
 }

@@ -21,7 +21,7 @@ fn no_flood_stops_honest_payments_or_exhausts_memory() {
 }
 
 fn balance(node: &Process, cluster: &Cluster, account: usize) -> u64 {
-    node.get(&format!("accounts/{}", cluster.addresses[account])).1["balance"].as_u64().unwrap()
+    node.account(&cluster.addresses[account])["balance"].as_u64().unwrap()
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn a_corrupt_log_is_reported_never_trusted_and_repaired_from_a_peer() {
     agree(&[&payer, &witness]);
     assert_eq!(payer.pay(0, payee).1, first);
     assert_eq!(balance(&payer, &cluster, 1), GRANT - 6);
-    assert_eq!(witness.get(&format!("accounts/{}", cluster.addresses[1])).1["forked"], false);
+    assert_eq!(witness.account(&cluster.addresses[1])["forked"], false);
 }
 
 #[test]

@@ -222,6 +222,17 @@ impl Process {
         self.call(&format!("GET /v1/{path} HTTP/1.1"), "")
     }
 
+    /// The first thing that it says of an account. A node that has just started says nothing until it has heard its peers.
+    #[track_caller]
+    pub fn account(&self, address: &Address) -> Value {
+        let mut answer = (503, Value::Null);
+        eventually("it tells an account", || {
+            answer = self.get(&format!("accounts/{address}"));
+            answer.0 != 503
+        });
+        answer.1
+    }
+
     /// Its status.
     pub fn status(&self) -> Value {
         self.get("status").1

@@ -273,16 +273,21 @@ fn a_roster_names_the_earlier_ones_even_in_a_new_file_and_the_ledger_says_when_i
 #[test]
 fn an_entry_that_is_larger_than_a_message_is_notarised_and_fetched_back() {
     let rows = String::from_iter((1..=9000).map(|account| format!("0,s1,0,{account},1,1\n")));
-    let valley = Valley::of(&format!("{TRACE_HEADER}{rows}"), "0");
+    // Only a backlog that is too long for the feed gets a checkpoint of the full size.
+    let more = "1,s1,0,1,1,1\n".repeat(20_000);
+    let valley = Valley::of(&format!("{TRACE_HEADER}{rows}{more}"), "0");
     let _notaries = valley.four_notaries();
     valley.copy("net/ledger", "empty");
     fs::copy(valley.path("net/s1/blocks.log"), valley.path("net/ledger/blocks.log")).unwrap();
     let last = settled(&[&valley.ledger(FLAGS)]);
-    assert_eq!(last, 2, "the first entry has 20,000 blocks, and 9,000 of them are opens of over 250 bytes");
+    let postings = valley.postings("net/ledger");
+    let first = Vec::from_iter(postings.lines().filter(|row| row.starts_with("1,")));
+    let opens = first.iter().filter(|row| row.split(',').nth(2) == Some("0")).count();
+    assert!(first.len() == 20_000 && opens > 9000, "{} blocks, and {opens} opens of over 250 bytes", first.len());
 
     let ledger = valley.start(&format!("ledger {FLAGS}"), "ledger", "empty", 9000);
     PATIENCE.until(|| ledger.status().is_some_and(|status| status["checkpoint"] == last));
-    assert_eq!(valley.postings("empty"), valley.postings("net/ledger"));
+    assert_eq!(valley.postings("empty"), postings);
 }
 
 #[test]
