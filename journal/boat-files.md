@@ -49,6 +49,9 @@ It was a debug build on a machine with a load of over 100 on 32 cores, and the f
 Three runs of a release build among 400,000 accounts, on 32 quiet cores, gave nothing. Each reached a limit of 230 s that I had guessed, and the script then printed nothing until its end.
 So it is not known whether the time went on the setup, the steps or the checks. It now prints each step.
 
+It was the setup and the checks: forging took five minutes, and checking the dumps nearly three. With the network forged beforehand (`--folder`), seed 47990726 ran twice among 400,000 accounts, in release builds on a busy machine.
+On 07bc53bf the four steps took 1.0, 6.3, 2.6 and 8.1 s. [The figures of 4dc918ef](../docs/performance.md#the-agencys-calls) are from the same folders, and no call waited over 0.62 s for its node.
+
 ## Not done
 An ordinary phone that meets only the kiosk still takes nothing out on its first trip, since a carried bundle is packed only for a reader's request. It needs a bundle that is addressed to any gateway,
 with a budget of its own on each wallet. `a_phone_that_meets_only_the_kiosk…` is the expected failure.

@@ -40,6 +40,6 @@ Those are seconds for calls on the books alone, in a dev build, with 400,000 inv
 The links are rough keys, heirs, the twins in decisions, and matches with tombstones. Comparing facts needs no log of changes, so a rollback or an old disk cannot mislead it.
 `tests/candidates.rs` compares each step with deriving all. Books that were filled before keep their needless marks, which only cost time.
 
-Rewriting the file of 530 MB took 4.6 to 6.9 s, and 11 s at the higher load. That is now most of an erasure. [The final figures](../docs/performance.md#settlement-and-other-aims) are of a release build.
+Rewriting the file of 530 MB took 4.6 to 6.9 s, and 11 s at the higher load. That is now most of an erasure. [The final figures](../docs/performance.md#the-agencys-calls) are of a release build, on a network that 07bc53bf had forged. An earlier run of that benchmark, on a dev build, was stopped by its time limit after an erasure of 10.3 s.
 
 Eight faults were planted in turn, and those tests caught six. A further kind of step then caught the seventh. They still miss the loss of the link to a decision's twins, which rests on reading alone.
