@@ -43,7 +43,7 @@ New Rust tests under `crates/device` and `crates/sync` were read. Most other new
 | Has one | Has none |
 |---|---|
 | A reopened rejection, another account's stale balance, the periodic sync, the list of callers, the mirror's refill, an endorsed bundle that is packed again | `may_be_older` in `light/src/wallet/checks.rs`, which keeps a final rejection against an overtaken report |
-| The feed's early claims, its steps on circuits, no reconciliation during steps, no receive before its send | That the ledger itself keeps a checkpoint to 4,096 blocks. The test calls `blocks_for_checkpoint`, and not the settlement. |
+| The feed's early claims, its steps on circuits, no reconciliation during steps, no receive before its send, and since ad8373da the cap on a checkpoint | |
 | A late check under overload, look-ups before carried leaves, a village's needless leaves, the paced end of a backlog, a cheated stall's urgent query | `is_ledger_ahead`, and the wider search in `gossip/reannounce.rs` |
 | The till's refunded parts, due days, the notice, undated sends, a kiosk on old books, touched statuses | The rewound standby has `bench/rewound_standby.py`, which CI does not run. |
 
@@ -52,3 +52,14 @@ Those in `sync`, `light`, `device`, `ledger`, `lattice`, `proof` and `wallet` we
 
 - A ledger does not reconcile with a gateway while that is over a step behind and its count keeps rising. Nothing else ends that wait, so on a downlink that only just keeps up, the gateway's own large backlog waits until the load falls.
 - `may_be_older` compares state roots' numbers, and a new ledger key does not clear the words that a wallet has. If the new key's roots are lower, a voided rejection keeps a payment Risky until they pass it, or it is final.
+
+## Tests that changed after 4dc918ef
+The product is the same. This goes up to a8a99203, and includes the change to `release_upgrade.py`.
+
+| Change | Finding |
+|---|---|
+| `an_entry_postings_and_notes_of_many_pieces…` and `an_entry_that_is_larger_than_a_message…` | As strict. The cap would split their large entry, so each now has a backlog that gets one of 20,000 blocks, and asserts that size. |
+| Three reads of an account in `attacks.rs` and `floods_and_disks.rs` | They now wait out a 503, and judge the first real answer as before. So they no longer demand an answer at once. That follows the fix for stale balances, which is in the changelog. |
+| `release_upgrade.py` | It allows a `time` of 0 to become null, and nothing else. That too is in the changelog. |
+
+The reading covered only changes. The check from outside has since found a wrong answer on 4dc918ef: a light wallet shows a refund that is only confirmed as a sale.
