@@ -67,5 +67,5 @@ Anchoring now reads its blocks in batches of 128, and looks accounts up in hash 
 ## A wrong guess about a seed
 The watch's new byte dealt the simulation's seeds afresh. In seed 9530686371765 the ledger then stayed busy for good, waiting for the endorsement of a forwarded bundle.
 We had the gateway withdraw its endorsement of a bundle that it would never admit. The seed still failed, and that change was taken back. The cause was that the gateway had packed the same bundle itself (05a17cbe).
-Seed 12323 became one more slow line with a lying relay, in which no wallet awaits a backlog. It is now listed with those, and must settle when it is given longer.
+Seed 12323 became one more slow line with a lying relay, in which no wallet awaits a backlog. Later commits dealt it afresh, and it is a passing test again. [A control](last-sweep.md#has-a-lying-relay-become-worse) found such lines no slower than before.
 

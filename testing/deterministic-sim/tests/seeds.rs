@@ -116,16 +116,17 @@ fn an_owner_whose_repayment_was_forced_is_cleared() {
     replay_open(&[3061003002], |failure| failure.contains("solvent owner: Some(Arrears)"));
 }
 
-/// Gossip fills a gap before the answer for it comes, so that peer is not asked for the next gap for five minutes.
+/// A node asks its only peer for one gap, and for the next only five minutes later. Until then the operator does not overrule
+/// the ledger, which awaits a cheat as a gateway.
 #[test]
 fn a_roll_up_s_gap_is_filled_in_five_minutes() {
-    replay_slow(&[72057594098938953], &["lacks the checkpoints of a roll-up"]);
+    replay_slow(&[72057594110940964], &["is still applied (provisional"]);
 }
 
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
-    replay_slow(&[8420050345, 1152921513026942219, 1152921513026936462, 8420102383], &SOMEBODY_IS_BEHIND);
+    replay_slow(&[8420050345, 1152921513026942219, 1152921513026936462, 8420102383, 73016052], &SOMEBODY_IS_BEHIND);
 }
 
 /// How a device that is still behind in such a mesh has shown. Any change of timing picks another of these.
@@ -185,17 +186,12 @@ fn the_seeds_with_a_stand_in_or_a_destroyed_send_keep_the_promises() {
     [1152921513026852833, 8420002383, 1152921513026852753, 144115196495881615].into_iter().for_each(replay);
 }
 
-/// In this one, compaction dropped the carried block that a witness had offered in place of its own.
+/// In these, compaction dropped the carried block that a witness had offered in place of its own.
 /// Directed: `a_witness_that_drops_the_block_after…` in `device/tests/light/offers.rs`.
 #[test]
 fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
+    replay(12323);
     replay(17718);
-}
-
-/// The same was first seen in this line of 22 with a lying relay, where reports now queue for 22 s at a link.
-#[test]
-fn a_line_with_a_lying_relay_delivers_a_late_claim_in_five_minutes() {
-    replay_slow(&[12323], &["chain ends at"]);
 }
 
 /// Directed: the two `the_wait_for_hearsay…` in `device/tests/light/waits.rs`.
