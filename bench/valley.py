@@ -98,6 +98,7 @@ def arguments() -> argparse.Namespace:
             machine.add_argument(folder, type=lambda text: Path(text).absolute(), required=True)
         if verb == "catchment":
             machine.add_argument("--hosts", type=lambda text: text.split(","))
+            machine.add_argument("--tally", action="store_true", help="count what the phones send, by kind of message")
         if verb == "gateways":
             machine.add_argument("--shares", type=int, default=1)
         if verb == "server":

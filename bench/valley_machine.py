@@ -21,6 +21,7 @@ from valley_plan import Plan
 
 LEDGER_PORT, API_PORT, NOTARY_PORT = 7400, 7401, 7500
 STOP_S = 30
+TALLY = {"KESTREL_LOG": "info,tally=debug"}
 
 
 def megabytes(file: str, name: str) -> int:

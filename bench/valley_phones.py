@@ -6,6 +6,7 @@ The clients keep no state. After a power cut they place every order again with i
 import argparse
 import asyncio
 import csv
+import gc
 import hashlib
 import itertools
 import math
@@ -25,7 +26,7 @@ import rule
 import settled
 from catchment import TILL_S, Run, pause
 from catchment_mesh import TRUNKS, Json, Link, Mesh, Meter, Node, now, spread
-from valley_machine import LEDGER_PORT, Machine, fingerprint
+from valley_machine import LEDGER_PORT, TALLY, Machine, fingerprint
 from valley_plan import CUT_OFF, Order, Phone, Plan
 
 PHONES_A_SECOND = 100  # that join, are started again, or are audited
@@ -126,6 +127,8 @@ class Phones(Machine):
         self.mesh = Catchment(self.plan, self.number, self.kestrel, self.data, ip)
         self.mesh.dial(self.ledgers)
         self.everyone = self.mesh.phones
+        if args.tally:
+            self.mesh.args.tally, self.mesh.environment = True, os.environ | TALLY
         if args.hosts:
             self.mesh.keep_share(args.hosts)
             self.mesh.args.join_rate *= len(self.mesh.phones) / self.plan.phones
@@ -175,6 +178,7 @@ class Phones(Machine):
                     self.record(event, account=phone.key, light=is_light, **disk)
 
     async def live(self, is_restart: bool) -> None:
+        gc.freeze()  # A collection that read the whole map would hold up every client.
         work = [self.restart() if is_restart else self.join(), self.meter(), self.audit()]
         work += [self.watch_gateway()] if self.mesh.gateway in self.mesh.phones else []
         work += [self.cut_off()] if self.number in CUT_OFF else []

@@ -18,6 +18,7 @@ from valley_plan import CUT_OFF, LOSES_POWER, Order, Plan
 
 # A fault's payments are those that are due while it lasts, or within so long of its end.
 AFTERMATH_S = 60
+SPENT = ("computing", "waiting_for_core", "sending")
 
 
 class Record:
@@ -69,7 +70,7 @@ class Record:
 
 
 class Figures:
-    """Times are [p50, p99, worst] in seconds from when the order was due, and null is never."""
+    """Times are [p50, p99, worst] in seconds from when the order was due, and null is never. Four also have p90."""
 
     def __init__(self, record: Record) -> None:
         self.record, self.plan, self.orders = record, record.plan, list(record.plan.orders.values())
@@ -100,7 +101,7 @@ class Figures:
     def fault(self, began: float, ended: float, catchments: Iterable[int]) -> Json:
         hit = [it for it in self.orders if {it.payer.catchment, it.payee.catchment}.intersection(catchments)]
         open_then = [self.final_at(it) - ended for it in hit if it.due < ended < self.final_at(it)]
-        figures = {"from": began, "to": ended, "last_verdict_after_s": waits(open_then)}
+        figures = {"from": began, "to": ended, "last_verdict_after_s": waits(open_then, (0.5, 0.9, 0.99, 1))}
         return figures | self.times([it for it in hit if began - 1 < it.due < ended + AFTERMATH_S])
 
     def machines(self) -> Json:
@@ -130,6 +131,22 @@ class Figures:
             last = max(phone["started"] for phone in phones)
             after = times(None if it["ready"] is None else max(0, it["ready"] - last) for it in phones)
             figures[f"catchment {number} ready"] = {"last_start": last, "after_s": after}
+        return figures
+
+    def time_spent(self) -> Json:
+        """For each catchment and minute: its cores in use, its busiest road, and the percent of the time that each kind
+        of node spends computing, waiting for a core and sending. The rest goes on waiting for others."""
+        minutes = defaultdict(list)
+        for costs in self.record.events["costs"]:
+            minutes[int(costs["machine"].split("-")[1]), round(costs["t"] / 60)].append(costs)
+        figures: Json = defaultdict(dict)
+        for (catchment, minute), its in sorted(minutes.items()):
+            row: Json = {"cores": round(sum(sum(it["load"]["cores_used_by"].values()) for it in its), 1)}
+            row["road_B_s"] = max(it["busiest_B_s"]["road"] for it in its)
+            for kind in ("gateway", "full", "light"):
+                if spent := [it["time_spent"][kind] for it in its if kind in it["time_spent"]]:
+                    row[kind] = [round(fmean(it[name] for it in spent), 1) for name in SPENT]
+            figures[f"catchment {catchment} spent"][minute] = row
         return figures
 
     def uplinks(self) -> Json:
@@ -173,10 +190,10 @@ class Figures:
             figures["ledger lost"] = self.fault(*ledger_lost, range(plan.catchments))
         ends = (self.final_at(order) - record.last_fault for order in self.orders)
         figures["last fault"] = {"at": record.last_fault, "last_verdict_after_s": waits(ends)[-1]}
-        figures |= self.readiness() | self.uplinks()
+        figures |= self.readiness() | self.time_spent() | self.uplinks()
         figures["complaints"] = sum((Counter(logs["complaints"]) for logs in record.events["logs"]), Counter())
         return figures | self.machines()
 
 
-def waits(seconds: Iterable[float]) -> list[float | None]:
-    return spread((None if wait == math.inf else wait for wait in seconds), 2)
+def waits(seconds: Iterable[float], shares: tuple[float, ...] = (0.5, 0.99, 1)) -> list[float | None]:
+    return spread((None if wait == math.inf else wait for wait in seconds), 2, shares)

@@ -26,7 +26,7 @@ from typing import Any
 import rig
 import rule
 from catchment_mesh import RADIO
-from valley_machine import API_PORT, LEDGER_PORT, NOTARY_PORT, Machine, fingerprint
+from valley_machine import API_PORT, LEDGER_PORT, NOTARY_PORT, TALLY, Machine, fingerprint
 
 RECIPE = Path(__file__).parent.parent / "deploy" / "postgres"
 SURVIVOR, OBSERVER = 1, 2
@@ -181,7 +181,7 @@ class Server(Watched):
         subprocess.run(appoint, check=True)
         flags = self.flags("ledger", "ledger", f"{rig.HOST}:{LEDGER_PORT}")
         flags += ["--api", f"{rig.HOST}:{API_PORT}", "--notaries", roster]
-        self.start("ledger", [self.kestrel, "ledger", *flags], env=os.environ | {"KESTREL_LOG": "info,tally=debug"})
+        self.start("ledger", [self.kestrel, "ledger", *flags], env=os.environ | TALLY)
 
     def record_tallies(self) -> None:
         """The messages and bytes that the ledger has sent in each minute, by kind."""
