@@ -5,7 +5,7 @@ New Rust tests under `crates/device` and `crates/sync` were read. Most other new
 ## Weaker
 | Change | What it no longer demands | Repair |
 |---|---|---|
-| Seed 12323, in ef0f30bf | It had to settle in 300 s, and did on 07bc53bf. It now takes longer, and is an expected failure under B26. It must still settle late and pass the last checks, so a lost block would show. A new byte in each watch deals the run afresh, but no control shows that this is the only cause. The same change also paces reports. | Run the seed on 07bc53bf with only that byte added, or compare both builds on many seeds with a lying relay. |
+| Seed 12323, in ef0f30bf | It had to settle in 300 s, and did on 07bc53bf. It now takes longer, and is an expected failure under B26. It must still settle late and pass the last checks, so a lost block would show. A new byte in each watch deals the run afresh, but no control shows that this is the only cause. The same change also paces reports. | Undone in 7d7bcbd6: the seed must pass again, with its 300 s. It passes on 4dc918ef because later changes dealt it afresh, and not by a fix. |
 
 ## Wider, with a reason
 | Change | Finding |
@@ -54,12 +54,13 @@ Those in `sync`, `light`, `device`, `ledger`, `lattice`, `proof` and `wallet` we
 - `may_be_older` compares state roots' numbers, and a new ledger key does not clear the words that a wallet has. If the new key's roots are lower, a voided rejection keeps a payment Risky until they pass it, or it is final.
 
 ## Tests that changed after 4dc918ef
-The product is the same. This goes up to a8a99203, and includes the change to `release_upgrade.py`.
+The product is the same. This goes up to 7d7bcbd6, and includes the change to `release_upgrade.py`.
 
 | Change | Finding |
 |---|---|
 | `an_entry_postings_and_notes_of_many_pieces…` and `an_entry_that_is_larger_than_a_message…` | As strict. The cap would split their large entry, so each now has a backlog that gets one of 20,000 blocks, and asserts that size. |
 | Three reads of an account in `attacks.rs` and `floods_and_disks.rs` | They now wait out a 503, and judge the first real answer as before. So they no longer demand an answer at once. That follows the fix for stale balances, which is in the changelog. |
+| The open seeds, in 7d7bcbd6 | The large mesh has one more. The roll-up's gap has another seed in place of 72057594098938953, which now passes and so has left CI. Its message, that a payment is still provisional, would fit other bugs too, but the run must settle late. |
 | `release_upgrade.py` | It allows a `time` of 0 to become null, and nothing else. That too is in the changelog. |
 
 The reading covered only changes. The check from outside has since found a wrong answer on 4dc918ef: a light wallet shows a refund that is only confirmed as a sale.
