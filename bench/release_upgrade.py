@@ -158,7 +158,9 @@ def answers(office: Upgraded) -> dict[str, Any]:
 
 
 def differences(before: Any, after: Any, place: str = "") -> Iterator[str]:
-    """A new field is none."""
+    """A new field is none. Nor is the `time` of an undated send, which the changelog says is now null in place of 0."""
+    if place.endswith("/time") and (before, after) == (0, None):
+        return
     if isinstance(before, dict) and isinstance(after, dict):
         for field in before.keys() - MAY_CHANGE:
             yield from differences(before[field], after.get(field, "missing"), f"{place}/{field}")

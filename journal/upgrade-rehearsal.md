@@ -78,3 +78,7 @@ From reading the code alone, and with no test: after a change of role, the till 
 
 ## Not tried
 Replicated PostgreSQL or TLS across the upgrade, an upgrade from 0.1, a grant for a missing send across it, the systemd units, the Android app, full disks, and load.
+
+## Again on 4dc918ef
+That build calls itself 0.3.0. The first run failed one check: an inheritance's `time` had gone from 0 to `null`, which is the fix for the date of 1970 and is in the changelog. The script now allows exactly that change, and its second run passed all 13 checks.
+The same product, installed from a clean clone by the README's command, passed `kestrel sim` in 35 s.
