@@ -123,6 +123,12 @@ fn a_roll_up_s_gap_is_filled_in_five_minutes() {
     replay_slow(&[72057594110940964], &["is still applied (provisional"]);
 }
 
+/// That bug was first seen in this seed, which passes since it has been dealt afresh.
+#[test]
+fn the_seed_that_once_showed_a_late_gap_keeps_the_promises() {
+    replay(72057594098938953);
+}
+
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
 #[test]
 fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
