@@ -65,3 +65,8 @@ All three fail with their own messages on a build of that commit with the `walle
 | 3000000090 | The loser was on no disk, as above. |
 | 3000000004 | The check was wrong, as [we had suspected](named-winners.md#the-simulation). A peer's heads arrived with the flush that ended a stand-in's delay. They now count as evidence if its lattice was awaiting a backlog. The seed was not run with the new check. |
 | 973 | It is B26. The wallet replaced its query every 5 to 10 s. Six reports with its new leaf came, each over 30 s after its query, and it took none. |
+
+## A fork past a stamp
+**Seed 1152921504679884003 is a bug of the product, and is open.** A gateway had just restarted, and had a link to the ledger and no route yet. So it took a wiped phone's head query as a kiosk does, and named her in a challenge.
+The ledger held her later signed head, and said that she was outdated. A kiosk then answers in its own name, which ends no wiped phone's wait. But the route had come with the same reply, so the report was a gateway's, and named her old head. She signed six seconds later.
+`release_stamped_queries` should pass such a query on to the ledger if the node has become a gateway.
