@@ -58,5 +58,23 @@ def empty_mirror_is_refilled_with_a_sync_for_each_checkpoint(binary: Path, trigg
         return syncs < 200, f"{syncs} syncs came before its first answer"
 
 
+@case
+def torn_list_of_callers_is_trusted(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A power cut has torn `KEY.callers`. With the trigger its last three bytes are zeros. In the control they are
+    missing."""
+    with running(binary, "p-s s-G") as mesh:
+        stall = mesh.nodes["s"]
+        callers = Path(f"{stall.flags[stall.flags.index('--key') + 1]}.callers")
+        need(lambda: len(callers.read_bytes()) > 3, "list of callers")
+        stall.stop()
+        callers.write_bytes(callers.read_bytes()[:-3] + bytes(3 if trigger else 0))
+        log = Path(f"{stall.data}.log")
+        log.unlink()
+        stall.start()
+        need(lambda: (stall.status() or {}).get("peers"), "link")
+        is_noticed = "the list of callers cannot be read" in log.read_text()
+        return is_noticed, f"the wallet {'notices' if is_noticed else 'does not notice'} the damage"
+
+
 if __name__ == "__main__":
     main()
