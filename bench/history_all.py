@@ -32,6 +32,7 @@ RUNS = {
     "blackout": "history_trials.py --seconds 240 --gap 20 --faults blackout,ledger-power,uplinks",
     "power-merge": f"history_trials.py --seconds 180 --mesh {VILLAGES} --also merge,boat --faults {POWER},ledger-power",
     "till-disks": "history_trials.py --seconds 180 --faults old,empty,after-saved,restart,village,replay,ledger-disk",
+    "till-full": "history_trials.py --seconds 150 --faults power,power-after-served --also full-disk",
     "default": "history.py --seconds 150 --rate 4 --gap 2.5 --mesh lllGll,llfll,llFll,llFlG",
     "crowd": "history.py --seconds 200 --rate 4 --gap 2 --mesh lGl,llFll,lllFll,lGl --cheats 0"
     " --faults old,empty,after-saved --also power-cut",

@@ -196,5 +196,6 @@ def reached(court: Judge) -> dict[str, int]:
         "sales": len(court.events["sale"]),
         "sales_served": len(first),
         "screens_told_after_a_restart": sum(bool(call["answer"]["earlier"]) for call in again),
+        "servings_refused_on_a_full_disk": sum(call["status"] == 507 for call in court.events["served"]),
         "second_orders_refused": sum(call["status"] == 422 for call in court.events["second-order"]),
     }

@@ -129,7 +129,7 @@ def main() -> None:
             sub.add_argument("--mesh", default="llGl,llFll,lflG", help="as for history.py")
             sub.add_argument("--cheats", type=int, default=2)
             sub.add_argument("--faults", type=lambda text: text.split(","), default=faults)
-            sub.add_argument("--also", type=lambda text: text.split(","), default=[], help="merge or boat")
+            sub.add_argument("--also", type=lambda text: text.split(","), default=[], help="merge, boat or full-disk")
             sub.add_argument("--gap", type=float, default=3, help="mean seconds between faults")
             sub.add_argument("--rate", type=float, default=4, help="payments a second")
         sub.add_argument("dir", type=Path)
