@@ -9,8 +9,8 @@ from pathlib import Path
 import notaries
 import rig
 from rigs.cases import case, main
-from rigs.waiting import need
-from rigs.world import GRANT, running
+from rigs.waiting import need, poll
+from rigs.world import GRANT, pay_often, running, settled
 
 
 @case
@@ -74,6 +74,25 @@ def torn_list_of_callers_is_trusted(binary: Path, trigger: bool) -> tuple[bool, 
         need(lambda: (stall.status() or {}).get("peers"), "link")
         is_noticed = "the list of callers cannot be read" in log.read_text()
         return is_noticed, f"the wallet {'notices' if is_noticed else 'does not notice'} the damage"
+
+
+@case
+def confirmed_refund_is_shown_as_a_sale(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall refunds a sale while the uplink is down. With the trigger she has made so many payments since the cut
+    that her customer's light wallet gets a confirmation in place of the proof."""
+    with running(binary, "c-r r-G s-G") as mesh:
+        customer, stall, gateway = mesh["c s G"]
+        sale = customer.pay(stall, 500)
+        stall.see_final(sale)
+        settled(customer, stall)
+        mesh.cut("G-L")
+        pay_often(stall, gateway, 400 if trigger else 1)
+        refund = need(lambda: stall.ask(f"history/{sale}/refund", method="POST")[1].get("id"), "refund")
+        entry = need(lambda: (it := customer.entry(refund)).get("shown") == "applied" and it, "refund's arrival")
+        if not entry["refunds"]:
+            last = poll(lambda: customer.entry(refund), lambda it: it.get("advice") != "wait", 90)
+            return False, f"it is shown as a sale, and the advice becomes {last.get('advice')}"
+        return not entry["advice"], f"it is called a refund, with the verdict {entry['verdict']}"
 
 
 if __name__ == "__main__":
