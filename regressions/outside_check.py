@@ -9,7 +9,7 @@ from pathlib import Path
 import notaries
 import rig
 from rigs.cases import case, main
-from rigs.waiting import need, poll
+from rigs.waiting import need
 from rigs.world import GRANT, pay_often, running, settled
 
 
@@ -59,9 +59,8 @@ def empty_mirror_is_refilled_with_a_sync_for_each_checkpoint(binary: Path, trigg
 
 
 @case
-def torn_list_of_callers_is_trusted(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A power cut has torn `KEY.callers`. With the trigger its last three bytes are zeros. In the control they are
-    missing."""
+def damaged_list_of_callers_is_trusted(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """`KEY.callers` is damaged. With the trigger its last three bytes are zeros. In the control they are missing."""
     with running(binary, "p-s s-G") as mesh:
         stall = mesh.nodes["s"]
         callers = Path(f"{stall.flags[stall.flags.index('--key') + 1]}.callers")
@@ -88,11 +87,10 @@ def confirmed_refund_is_shown_as_a_sale(binary: Path, trigger: bool) -> tuple[bo
         mesh.cut("G-L")
         pay_often(stall, gateway, 400 if trigger else 1)
         refund = need(lambda: stall.ask(f"history/{sale}/refund", method="POST")[1].get("id"), "refund")
-        entry = need(lambda: (it := customer.entry(refund)).get("shown") == "applied" and it, "refund's arrival")
-        if not entry["refunds"]:
-            last = poll(lambda: customer.entry(refund), lambda it: it.get("advice") != "wait", 90)
-            return False, f"it is shown as a sale, and the advice becomes {last.get('advice')}"
-        return not entry["advice"], f"it is called a refund, with the verdict {entry['verdict']}"
+        counted_by = "shown" if trigger else "verdict"
+        entry = need(lambda: (it := customer.entry(refund)).get(counted_by) == "applied" and it, "refund's arrival")
+        is_refund = entry["refunds"] == sale and not entry["advice"]
+        return is_refund, f"it is shown as a {'refund' if is_refund else 'sale'}, with the advice {entry['advice']}"
 
 
 if __name__ == "__main__":
