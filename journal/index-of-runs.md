@@ -51,5 +51,6 @@ What was measured or checked, on the commit that each entry names. [Performance]
 - [Trying to break refunds, erasure, the notice, paying ahead and roll-ups](breaking-refunds-erasure-and-notices.md)
 - [A rehearsal of the upgrade, and a second try at the new features](upgrade-rehearsal.md)
 - [The promises after the split of the device, with refunds, notices and erasures](promise-check-18.md)
+- [The promises on disks that lose writes, with the till, roll-ups, backups and a fail-over](promise-check-19.md)
 - [A reading of the tests that changed after 22fac1b3](review-of-changed-tests-18.md)
 - [A reading of the tests that changed after 07bc53bf](review-of-changed-tests-19.md)
