@@ -25,7 +25,7 @@ We chose a library over a loop device. It needs no root, and it is stricter than
 |---|---|
 | `history.py doctor`, on seed 608208 | It caught all 123 planted lies. |
 | `history_stalls.py doctor`, on seeds 867414 and 238550 | It caught all 10 and all 13. |
-| `history_trials.py doctor`, on a short run with PostgreSQL, and its lies about roll-ups on seed 998175 | TRIALS |
+| `history_trials.py doctor`, on a short run with PostgreSQL, and its lies about roll-ups on seed 998175 | It caught all 26 for which the short run had material. |
 | No sync of the wallet log | P20, P29, P132, P210 and P211 broke. |
 | No sync of the block log, the light log or the notes | P19 broke, then P21 and P132, and then P213. |
 | No sync of the books | The agency found its books damaged, and the script stopped with an error. That counts as a miss, since it names no promise. On 07bc53bf the same control broke P189. |
@@ -37,9 +37,26 @@ All are of 4dc918ef. No seed was run twice. A name is that of `history_all.py`.
 
 | Run | Seeds that held | Seeds that broke something |
 |---|---|---|
-TABLE
+| `behind` | 757058, 769863 | 998175 (P54) |
+| `behind-disks` | 367254 | 859503 (P53), 4179 (P53) |
+| `behind-key` | 656273 | 676481 (P53), 439116 (P132, P53) |
+| `blackout` | 27218, 649138, 201865 |  |
+| `crowd` | 751905, 832289, 375560 |  |
+| `damage` | 24740, 118039 |  |
+| `default` | 542360, 486870 | 608208 (P16, P2) |
+| `last-day` | 985797, 319621 | 238550 (P11, P182, P198) |
+| `ledger` | 93950, 154774, 955852 |  |
+| `merge` | 307605, 669288, 110456 |  |
+| `office` | 686672, 477050 |  |
+| `postgres` | 529844, 434172, 904424 |  |
+| `power` | 157479, 246622, 140653 |  |
+| `power-merge` | 245024, 813806, 938287 |  |
+| `stalls` | 396037 | 867414 (P182), 941338 (P182) |
+| `till-disks` | 485953, 445122, 447312 |  |
+| `till-full` | 270728, 409934 |  |
+| `walker` | 413727, 975515 |  |
 
-Together they had COUNTS
+Together they had 2,576 faults.
 
 ## What broke
 - **P182, in three runs: new.** In 867414 a light wallet had only a confirmation of a refund, and listed it as a sale. A short case repeats that. With the village cut off for a minute, the advice was "Hand it over" for the 110 s that we watched. No money moves wrongly, but a trader could serve goods against her own refund.
