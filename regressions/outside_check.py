@@ -9,7 +9,7 @@ from pathlib import Path
 import notaries
 import rig
 from rigs.cases import case, main
-from rigs.waiting import need
+from rigs.waiting import need, poll
 from rigs.world import GRANT, pay_often, running, settled
 
 
@@ -88,7 +88,8 @@ def confirmed_refund_is_shown_as_a_sale(binary: Path, trigger: bool) -> tuple[bo
         pay_often(stall, gateway, 400 if trigger else 1)
         refund = need(lambda: stall.ask(f"history/{sale}/refund", method="POST")[1].get("id"), "refund")
         counted_by = "shown" if trigger else "verdict"
-        entry = need(lambda: (it := customer.entry(refund)).get(counted_by) == "applied" and it, "refund's arrival")
+        entry = poll(lambda: customer.entry(refund), lambda it: it.get(counted_by) == "applied")
+        assert entry.get(counted_by) == "applied", "the refund did not arrive"
         is_refund = entry["refunds"] == sale and not entry["advice"]
         return is_refund, f"it is shown as a {'refund' if is_refund else 'sale'}, with the advice {entry['advice']}"
 
