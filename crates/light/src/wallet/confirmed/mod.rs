@@ -217,6 +217,7 @@ impl LightWallet {
         }
         let terms = Terms { to, amount, minute };
         self.records.extend(self.due_dates.note_send(send, &body));
+        self.records.extend(self.debts.note_block(send, &body));
         self.records.push(self.payments.list_signed(send, terms)?);
         self.confirmations.note_trade(clock);
         self.keep_signed(send, signed_send);
