@@ -111,10 +111,10 @@ fn the_seed_that_once_showed_a_late_offer_keeps_the_promises() {
 }
 
 /// A gateway that has no route yet asks for a stamp, and is told that the asker has a later block. By then it has a route, so its
-/// own answer passes for the ledger's.
+/// own answer would pass for the ledger's.
 #[test]
 fn a_wiped_wallet_does_not_sign_over_a_block_that_a_stamp_has_reported() {
-    replay_open(&[1152921504679884003], |failure| failure.contains("which has been in reach"));
+    replay(1152921504679884003);
 }
 
 /// The ledger has forced the repayment while an earlier income's source was withheld, and the wallet does not pay it again.

@@ -13,6 +13,7 @@ use kestrel_sync::Peer;
 use super::leases::Holder;
 use crate::message::age::{AgeMessage, Ask, Asker, Challenge, Coverage, MOST_ASKERS};
 use crate::node::full::Full;
+use crate::node::full::serving::is_gateway;
 use crate::{Action, Context, Message};
 
 impl<D: Disk> Full<D> {
@@ -32,6 +33,11 @@ impl<D: Disk> Full<D> {
         let root = if self.bridge.has_backlog() { u64::MAX } else { proved };
         for query in self.serving.kiosk_queries.take_ready(cx.clock.now(), root) {
             let stamped = query.stamp();
+            // It has become a gateway since, so its own answer would pass for the ledger's.
+            if stamped.is_none() && is_gateway(cx) {
+                self.serving.head_queries.push(query.arrival, query.question, query.digest);
+                continue;
+            }
             self.serving.server.add(&cx.clock, query.arrival, query.question, query.digest);
             if let Some((asker, checkpoint)) = stamped {
                 self.serving.server.note_stamped(&query.arrival, asker.seq, checkpoint);
