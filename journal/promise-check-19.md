@@ -1,7 +1,7 @@
 # The promises on disks that lose writes, with the till, roll-ups, backups and a fail-over
 
 An independent test listed the promises afresh, and then recorded real processes under load and faults. It read the documents and the rigs, and none of the product's source.
-On the release build of 4dc918ef it made 50 runs, of which 41 found nothing. **No run lost money, or a saved payment outside a listed limit.** One new wrong answer stays open: a confirmed refund is shown as a sale.
+On the release build of 4dc918ef it made 62 runs, of which 52 found nothing. **No run lost money, or a saved payment outside a listed limit.** It found one new wrong answer, which f05db03f mends: a confirmed refund was shown as a sale.
 Of the 178 listed promises, these runs judge 120. Eight broke, the judges found nothing against 112, and 58 were not exercised. The machine's load was 20 to 300, on 32 cores.
 
 ## What was added
@@ -25,7 +25,7 @@ We chose a library over a loop device. It needs no root, and it is stricter than
 |---|---|
 | `history.py doctor`, on seed 608208 | It caught all 123 planted lies. |
 | `history_stalls.py doctor`, on seeds 867414 and 238550 | It caught all 10 and all 13. |
-| `history_trials.py doctor`, on a short run with PostgreSQL, and its lies about roll-ups on seed 998175 | It caught all 26 for which the short run had material. |
+| `history_trials.py doctor`, on a short run with PostgreSQL, and its lies about roll-ups on seed 998175 | It caught all 26, and the first four of five. The fifth had not been judged when the time was up. |
 | No sync of the wallet log | P20, P29, P132, P210 and P211 broke. |
 | No sync of the block log, the light log or the notes | P19 broke, then P21 and P132, and then P213. |
 | No sync of the books | The agency found its books damaged, and the script stopped with an error. That counts as a miss, since it names no promise. On 07bc53bf the same control broke P189. |
@@ -40,23 +40,40 @@ All are of 4dc918ef. No seed was run twice. A name is that of `history_all.py`.
 | `behind` | 757058, 769863 | 998175 (P54) |
 | `behind-disks` | 367254 | 859503 (P53), 4179 (P53) |
 | `behind-key` | 656273 | 676481 (P53), 439116 (P132, P53) |
-| `blackout` | 27218, 649138, 201865 |  |
-| `crowd` | 751905, 832289, 375560 |  |
-| `damage` | 24740, 118039 |  |
+| `blackout` | 27218, 649138, 201865, 266897 |  |
+| `crowd` | 751905, 832289, 375560, 162284 |  |
+| `damage` | 24740, 118039, 391446 |  |
 | `default` | 542360, 486870 | 608208 (P16, P2) |
 | `last-day` | 985797, 319621 | 238550 (P11, P182, P198) |
-| `ledger` | 93950, 154774, 955852 |  |
-| `merge` | 307605, 669288, 110456 |  |
-| `office` | 686672, 477050 |  |
-| `postgres` | 529844, 434172, 904424 |  |
-| `power` | 157479, 246622, 140653 |  |
-| `power-merge` | 245024, 813806, 938287 |  |
-| `stalls` | 396037 | 867414 (P182), 941338 (P182) |
-| `till-disks` | 485953, 445122, 447312 |  |
-| `till-full` | 270728, 409934 |  |
+| `ledger` | 93950, 154774, 955852, 210508 |  |
+| `merge` | 307605, 669288, 110456 | 953123 (P45) |
+| `office` | 686672, 477050, 212103 |  |
+| `postgres` | 529844, 434172, 904424, 208192 |  |
+| `power` | 157479, 246622, 140653, 140207 |  |
+| `power-merge` | 245024, 813806, 938287, 178220 |  |
+| `stalls` | 396037, 943506 | 867414 (P182), 941338 (P182) |
+| `till-disks` | 485953, 445122, 447312, 842665 |  |
+| `till-full` | 270728, 409934, 928594 |  |
 | `walker` | 413727, 975515 |  |
 
-Together they had 2,576 faults.
+| They reached | Count |
+|---|---|
+| Calls judged by `history.py`'s judge, and payments that it saw saved | 1.44 million, and 39,678 |
+| Faults, apart from the office's | 3,287 |
+| Disks that lost power, and blackouts of every honest machine at once | 1,259, and 13 |
+| Sales that were served, and screens that were told of that after a restart | 5,784, and 6,192 |
+| Second orders of a paid request that were refused, and calls of `served` on a full disk | 20,631, and 51 |
+| Refunds, and further taps that got 409 after a lost disk | 1,087, and 1,300 |
+| Notices, runs of rounds that were paid ahead, and sales after the last day | 225, 333 and 660 |
+| Backups, exports and ranges of running nodes | 722, 369 and 354 |
+| Starts of a node that then had a gap, and power cuts that were aimed at a gap | 114, and 60 |
+| Starts that had a stand-in, payments that those saved, and power cuts aimed at one's beginning | 35, 286 and 4 |
+| Rejections by a named winner before their checkpoints, and boat files that were read | 500, and 63 |
+| Villages that restarted in a crowd, and those among them with a lost disk | 20, and 10 |
+| Fail-overs, after which settlement resumed in 13.8 to 17.6 s | 11 |
+| Households that were enrolled, erased, and checked in restored books | 1,140, 154 and 190 |
+
+Clients gave up on a 503 for 7% of their orders, and for 39% in the worst run. The judge allows that near a fault.
 
 ## What broke
 - **P182, in three runs: new.** In 867414 a light wallet had only a confirmation of a refund, and listed it as a sale. A short case repeats that. With the village cut off for a minute, the advice was "Hand it over" for the 110 s that we watched. No money moves wrongly, but a trader could serve goods against her own refund.
@@ -68,6 +85,8 @@ Together they had 2,576 faults.
 - **P2 and P16, in 608208.** The fault `hidden` twice cut off the only witness of a lost disk's last payment, and both owners forked. That is [the known limit](b03-old-disk.md), which that fault stages.
 - **P53, in four runs.** A cut-off full node that was behind accepted a payment as `unchecked`, which is [a listed limit](../docs/limits.md#limits). In three runs the road returned within two seconds of the payment, and the advice stayed. In the fourth we read no status of that start.
   The judge excuses this only between statuses that show no route. We left it as it is.
+
+**P45, in 953123,** is not the product's. Just after a cut, an honest payment was `disputed` and "Wait" in one reading. [The guide](../docs/wallet.md#disputes) says so, and `history.py` takes that for a cheat's money, as in the last check.
 
 ## Before the freeze
 About 30 runs of 07bc53bf and of a development build came first. They found these, of which the first three are fixed in 4dc918ef.
@@ -92,6 +111,7 @@ In 819005 a backup outlived its machine's power cut, which was the rig's mistake
 ## Not exercised
 A judge that finds nothing does not show that a run reached every state of a promise. The counts above say what was reached.
 - The promises that the list has under "Checked elsewhere", apart from P132 and P143. The project's own tests cover them, and this check did not run those.
+- A power cut at a stand-in's end, which only one run of 07bc53bf reached.
 - A stand-in's lost disk on purpose, rival refunds, refunds of a sale in parts, and a round that is paid with staff.
 - Large sizes. No run had over 30 processes or 80,000 blocks. A crowd was one village of six.
 - A power cut of the cheats' phones, or of PostgreSQL with lost writes.
