@@ -61,6 +61,10 @@ Four open seeds pass. None is known to be fixed.
 `bench/travel.py` ran on a release build of 8cb6c1ae, on an overloaded machine. Seeds 930117, 930461 and 930829 accepted all 286 cut-off sales, and all 128 in town. Every balance was right afterwards.
 On a release build of f1b67246, seeds 971564, 1010007 and 1047388 accepted all 274 cut-off sales, and all 148 in town. The same binary, built from a clean checkout, passed `kestrel sim`.
 
+On a release build of 4dc918ef, seeds 1460898, 1473371 and 1478025 accepted **267 of 270** cut-off sales, which is just under 99 in 100, and all 127 in town. Every balance was right, and `kestrel sim` passed.
+In 1473371 a traveller came from town to the hamlet, and all three sales of that step were still at "Wait" after 25 s. That may be [the wait for finality](../docs/wallet.md#waiting-for-finality), if her phone had brought word of the ledger, but it was not traced.
+To see whether it was new, that seed ran once on 07bc53bf and once more on 4dc918ef. Both accepted every sale, so it depends on timing. The first result stands.
+
 Seed 816411 refused [one sale](promise-check-16.md#offline-trade) again, and this time we looked. The traveller had been paid and had paid in town, and her leaf was from checkpoint 29. The village's kiosk was at checkpoint 3, and could not work out her balance (`lacks-blocks`).
 That is [B29](b29-cut-off-full-stall.md#what-remains): she is refused before she signs, and nothing is lost.
 
