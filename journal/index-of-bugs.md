@@ -145,6 +145,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [`replace-ledger` dropped what only notaries held](replace-ledger-needs-a-quorum.md) |
 | | [Retired notaries passed for a quorum, and held up a new key](retired-notaries.md) |
 | | [The ledger stalled when all gateways needed it at once](stampede.md) |
+| | [The feed broke in a burst, and sixty gateways each needed a bundle](gateways-after-a-restart.md) |
 | | [Repaying a victim got her honest payment forced](repaid-victim-forced.md) |
 | B5 | [A gateway that had linked briefly was not awaited](briefly-linked-gateway.md) |
 | B6 | [New, empty notaries passed for a quorum](strangers-as-a-quorum.md) |

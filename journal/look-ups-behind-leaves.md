@@ -1,21 +1,50 @@
 # Look-ups wait behind other people's leaves
 
-This is open. It is why `kestrel sim long-outage` often fails: on the settled mesh, some look-ups answer 503 `looking-up` after their 4 s. No answer is wrong.
+`kestrel sim long-outage` failed because, on the settled mesh, some look-ups answered 503 `looking-up` after their 4 s. No answer was wrong.
 
 ## Cause
 We logged every query of seed 521080904, at 4727a333 on a shared machine. 48 of about 1,000 look-ups failed, all in the last three villages.
 
 Each wallet has carried blocks of other accounts during the outage. Once those are final, it fetches their accounts' leaves, to take back to cut-off neighbours.
 It puts that off while its route is very slow, so all begin just as the backlog ends, which is also when the scenario calls the mesh settled.
-Those 150 wallets fetched 1.9 MB of leaves in that minute, in reports of up to 17 KB.
+Those 150 wallets fetched 1.9 MB of leaves in that minute, in reports of up to 17 KB. A look-up waits for its own wallet's open query, and then behind the others' reports.
 
-A look-up waits for its own wallet's open query, and then behind the others' reports. The five that we read had their answers after 4.1 to 5.5 s.
-`a_look_up_takes_under_4_s_just_after_a_backlog` shows it with one wallet on a narrow link, and is expected to fail.
+## The choice
+1. **A village that regains the ledger together fetches no such leaves.** A wallet already dropped the errands of the neighbours who came in reach with it. If that leaves none, nobody is left to take a leaf to.
+   The lists must have been kept for a minute. Without that condition a mesh that was only starting counted too, which voided the premise of a test about old disks.
+2. **Any other wallet asks for four such leaves at a time, and for none while a look-up waits.** Errands now follow look-ups too. After the first change only 13 wallets fetched any, but one busy stall asked for sixteen a query, and each answer took 6 to 8 s.
 
-## Why it is not fixed
-None of these was built.
-- Fewer leaves in a query would only prolong the queue, since wallets go on asking until an answer takes 6.5 s.
-- A lower threshold would keep a wallet on a long route from ever fetching them.
-- A query of its own for look-ups, with a budget in the urgent lane as payees have, should work. That is a new mechanism.
+We had proposed a query of its own in the urgent lane. That lane's budget is 32 queries and then 6 a second, and 150 look-ups share one road, so most would still have queued (calculated). It was not built.
+A lower threshold of congestion would keep a wallet on a long route from ever fetching leaves.
 
-The scenario's check is unchanged.
+`a_look_up_takes_under_4_s_just_after_a_backlog` is still expected to fail. Its wallet has left sixteen payers behind, and its link carries 400 B/s, so one query for eight errands takes over 4 s.
+
+## Every run
+Each ran on 8 cores of its own, which the 1,013 processes nearly fill. About 980 wallets each look up one stranger's payment at once. The scenario's check is unchanged.
+
+| Build | Seed | Look-ups that failed | Their p95 |
+|---|---|---|---|
+| 07bc53bf | 172129417 | 16 | 2.9 s |
+| 07bc53bf | 3823452299 | 6 breaches | |
+| Development: 1, and a look-up joins a query for leaves | 3945908296 | 1, at that stall | 1.7 s |
+| The same | 190090945 | 8, not traced | 1.7 s |
+
+FINAL_LOOKUPS
+
+## The time to saved on the road
+In `road` (seed 2921784681, development build, 8 cores), 1,533 of 8,468 saved payments took over 1 s.
+
+| Why | Payments | Their median | Over 3 s |
+|---|---|---|---|
+| Answered at the first try, or a repeat of it. 839 were the aid officer's, who pays 50 a second. | 1,317 | 1.5 s | 10 |
+| The payee had to be looked up first. Half came in the half minute after the gateways died. | 202 | 3.3 s | 112 |
+| The payer's phone had been killed. | 14 | 5 s | 10 |
+
+So the p99 is set by look-ups of payees, which a shopper who reads a request does not need. The scenario pays bare addresses. **The aim of 1 s is missed, and no design was tried for it.**
+
+## Balances that left out a grant
+On too few cores, `road` reported such balances. **That was the check's fault.** It took the least possible balance to be the grant less the account's sends in the ledger's last dump. A run that never settles ends with sends that the ledger lacks.
+We had guessed that it read `balance` where it should read `shown`, but both were reported.
+
+Two runs of 07bc53bf on 4 cores each (seeds 991884585 and 632749796) did not settle. Of their 14,902 balances, 1,725 were under that bound. None was under the grant less what its owner had ordered, or under half of the grant.
+For a run that has not settled, the check now also subtracts the orders that the ledger lacks. Such a run still fails. A third run, on 2 cores, did not get as far as the first payment.

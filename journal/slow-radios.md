@@ -81,7 +81,27 @@ Each row is one run on a very busy machine. Before, three of four runs had not s
 With both, the busiest phone sent 17 KB of flooded queries in six minutes, against 92 KB with lanes alone. Three runs also found links later than the judge allows.
 The judge saw more slow checks with both than with either. An overloaded wallet puts off the flood that would end its check, so that may be a cost of the second change.
 
-**The judge still fails every run.** The busiest links carry about 1.3 KB/s of the 1.6 that they can, and most of that is now the payments' own watches and reports. So a check can wait over a minute.
+**The judge then still failed every run.** The busiest links carry about 1.3 KB/s of the 1.6 that they can, and most of that is now the payments' own watches and reports. So a check can wait over a minute.
 A stale last balance is right, but its last cents are not final yet. The judge looks 5 s after the ledger has gone quiet, and a report takes 10 to 20 s to cross this valley. The judge was left as it is.
 
-**Tests.** `link/tests/slow.rs`, the last two of `device/tests/light/overload.rs`, and the two slow roads in `regressions/slow_hardware.py`.
+### A check that could not end
+At 07bc53bf the judge found only checks that were pending for over 60 s, some for 200 s. Such a check ends when a flood has gone unanswered. But this line of fifteen phones is over eight links long and overloaded, so it counts as a large mesh, where a flood waits 15 minutes.
+
+To flood sooner would bring back the floods above, and a test forbids it. To end the check as `unchecked` would let a feigned overload get spent money past it.
+So after 60 s an overloaded wallet calls the check `unanswered`, which makes the payment Risky, and goes on waiting. A later answer counts. **The answer comes no sooner:** the stall is only told that it is late.
+A node's backlog has its own, longer wait, which is unchanged.
+
+| Build | Seed | Settled after the last fault | The judge found |
+|---|---|---|---|
+| 07bc53bf | 869953168 | 154 s | 6 checks over 60 s |
+| Development, with this change | 869953168 | 125 s | Nothing |
+| 4dc918ef | 869953168 | 143 s | 2 stale last balances; links found late, 5 times |
+| 4dc918ef | 1769923024 | 129 s | An heir's payment was signed, and had not reached the ledger when the judge stopped that |
+| 4dc918ef | 277927723 | 141 s | 1 stale last balance; checks over 60 s, 3 times |
+| 3daae852, with its own judge | 869953168 | 195 s | Nothing. It saved 64 payments, and the three above 82 to 87. |
+
+The last four ran side by side on a busy machine. **So the judge still fails the final build in every run,** each time for lateness and never for a wrong verdict. The faults differ between runs of one seed.
+The remaining slow checks were not traced. The rule covers only a wallet that knows itself overloaded. With lanes and queues above, that makes three designs.
+Both cases of the road of 300 B/s held on 4dc918ef, and were final in 19 and 21 s.
+
+**Tests.** `link/tests/slow.rs`, those of `device/tests/light/overload.rs` about a congested link, a circuit and an unanswered check, and the two slow roads in `regressions/slow_hardware.py`.

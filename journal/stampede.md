@@ -3,7 +3,7 @@
 **Found by** [the whole valley's run 2](whole-valley.md#sixty-reconciliations-at-once). Sixty periodic sessions began together, the ledger's thread stayed full, its heap reached 1.5 GB, and 901 saved payments never settled.
 
 `bench/stampede.py` shows the same with no phones. After a cut of all uplinks for 20 s at the peak, 35 of sixty gateways had still settled nothing five minutes later.
-Its trigger is new links and not the periodic session, and the whole valley has not been run again. So that these were that run's causes is an inference. **The stall is only partly cured:** see [what remains](#what-remains).
+Its trigger is new links and not the periodic session, and the whole valley has not been run again. So that these were that run's causes is an inference. **The stall was only partly cured here:** see [what remains](#what-remains), and [the later causes](gateways-after-a-restart.md).
 
 ## Causes
 1. **The ledger took one gateway's news in each round.** A phone that lacks about as many blocks from two neighbours asks one, since they are likely the same blocks. It then tells the other to send nothing, and reconciles again.
