@@ -54,7 +54,18 @@ So 1, 2 and 4 gained 21 s together, and 3 another 99 s. They were not measured s
 Allowing 96 KB for any step also lost: a large backlog then came in steps, and a test of shared bundles failed. Another failed while steps went to a gateway whose bundle was on its way.
 
 ## The final figures
-FINAL_STAMPEDE
+These are release builds on 8 cores, with 400,000 accounts and `--seconds 100`. The gateways are surveyed every 10 s. Every finished run ended with all nodes holding the same blocks as final.
+The first ran on a shared machine. The others had one machine each, whose hosts withheld 4 to 13% of the processor time.
+
+| Build | Fault | Seed | Half level | 90% | All | The ledger's heap |
+|---|---|---|---|---|---|---|
+| 4dc918ef | `restart` | 9967 | 31 s | 31 s | **40 s** | 468 MB |
+| 4dc918ef | `restart` | 1529 | 31 s | 40 s | **50 s** | 448 MB |
+| 4dc918ef | `restart` | 25233 | | | No result | |
+| 4dc918ef | `cut` | 22593 | 50 s | 60 s | **70 s** | 455 MB |
+| 3daae852 | `restart` | 14479 | 60 s | 100 s | 110 s | 440 MB |
+
+Seed 25233 had printed no survey after twelve minutes, so it never reached its fault, and its machine was mostly idle. Its logs were not kept, and that was not traced. A second `cut` had no time to begin.
 
 ## What stands in the way
 In `cut` at 400,000 accounts, the gateways that reconcile first send their backlog only when that ends, and the others start announcing only once the ledger has said that it is busy.

@@ -29,7 +29,19 @@ Each ran on 8 cores of its own, which the 1,013 processes nearly fill. About 980
 | Development: 1, and a look-up joins a query for leaves | 3945908296 | 1, at that stall | 1.7 s |
 | The same | 190090945 | 8, not traced | 1.7 s |
 
-FINAL_LOOKUPS
+These are release builds. The first ran on 12 cores of a shared machine, and the others on 8 whose hosts withheld 4 to 20% of the processor time.
+
+| Scenario | Build | Seed | Result | p99 to saved |
+|---|---|---|---|---|
+| `long-outage` | 4dc918ef | 686212857 | Passed. The slowest look-up took 2.3 s. | 5.5 s |
+| `long-outage` | 4dc918ef | 596164921 | Passed | 4.5 s |
+| `long-outage` | 4dc918ef | 4182154234 | Passed, though the p99 of its worst minute was 461 s, which was not traced | 6.4 s |
+| `long-outage` | 3daae852 | 3097549576 | **Failed** with 11 breaches | 387 s |
+| `road` | 4dc918ef | 1018032845 | Passed | 6.9 s |
+| `road` | 4dc918ef | 2400875438 | **Failed: it did not settle in 120 s.** Its host withheld the most. No answer was wrong. | 349 s |
+| `road` | 07bc53bf | 1971056395 | Passed, on an earlier machine | 3.8 s |
+
+The failed `road` looks like the runs on 4 cores below, so we infer that it was short of processor time. That was not traced. A third seed, and one of 3daae852, were ended before their verdicts.
 
 ## The time to saved on the road
 In `road` (seed 2921784681, development build, 8 cores), 1,533 of 8,468 saved payments took over 1 s.
