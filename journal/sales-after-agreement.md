@@ -10,7 +10,7 @@ Unless it says otherwise, each figure is one run of `bench/merge_phones.py` on a
 ## What a trace showed
 A temporary build logged every message of 730 wallets behind one pair of roads, at 0.15 of the economy. **The guess was wrong: the wallets hardly asked. The far node pushed.**
 Whenever the ledger anchors part of a wallet's chain, her leaf changes, and the node sends the new one on her open watch. That began at agreement, before the backlog had ended.
-A leaf takes 1.2 KB. For 100 s they were four fifths of what a road delivered, and a stall saw a new payment only after 87 s at the median.
+A leaf takes 1.2 KB. For 100 s they were about three quarters of what a relay beside a road heard, and a stall saw a new payment only after 87 s at the median.
 
 Nothing held those reports back. A relay's window counts only first answers, and the node's budget for a neighbour is 64 KB/s, which is three times a road.
 
@@ -37,11 +37,11 @@ A wallet's next query frees its place in the window, so the pace follows the roa
 | Each wallet waits a random time | It knows neither the size of the crowd nor the road's rate. |
 | A lane of their own for the reports of a sale | A wallet has one watch, whose reports must keep their order. |
 
-The tests are in `light::bridge_sales`. With the cure switched off, the sale of `a_sale_goes_on_while_a_crowd…` took 25 s in an earlier form of that test, against 11 s.
+The three tests are in `light::bridge_sales`, and each fails with its cure switched off.
 
 ## A cheated phone's rejection
 A phone that holds only a confirmation must ask the far node whether the named winner has killed its payment. That question was its next watch, so it waited for the answer to the last one, and then queued on the road itself.
-It now goes as a small check on the urgent lane, within the budget of payee queries. The answer can overtake an older report, so a node's provisional word no longer replaces its final rejection.
+It now goes as a small check on the urgent lane, within the budget of payee queries. The answer can overtake an older report, so a node's provisional word no longer replaces its final rejection. The check has a directed test, and that rule has none.
 
 | Full size, 1,000 wallets on one trunk, seed 5120, 87 cheated phones: 50%, 90%, last | The cheat is flagged | The rejection shows |
 |---|---|---|
@@ -69,3 +69,69 @@ The watch's new byte dealt the simulation's seeds afresh. In seed 9530686371765 
 We had the gateway withdraw its endorsement of a bundle that it would never admit. The seed still failed, and that change was taken back. The cause was that the gateway had packed the same bundle itself (05a17cbe).
 Seed 12323 became one more slow line with a lying relay, in which no wallet awaits a backlog. Later commits dealt it afresh, and it is a passing test again. [A control](last-sweep.md#has-a-lying-relay-become-worse) found such lines no slower than before.
 
+## At full size, on 4dc918ef
+The question for a larger machine was whether all this holds with 3,000 wallets. A release build ran `halves` with the fresh seed 302493 on a virtual machine of 32 cores: 29 for the run with phones, and 3 for the one without, side by side.
+Each ran once. The folders were forged by 07bc53bf, which has the same formats. 122 wallets were not restored in time, and only relayed. Trade ended at 1,200 s, and the run 90 s later.
+Limits are *calculated*, and all else is measured.
+
+| Phase, in seconds from the bridge coming up | Limit | How that is counted | No phones | 3,000 phones: 50%, 90%, last |
+|---|---|---|---|---|
+| The far node knows of every fork | 8 | Reconciliation | 13 | 15 |
+| It has proved every flip | 25 | The fork points go to the ledger, and the names come back. | 24 | 22 |
+| A cheated phone flags the cheat | 15 | 0.17 s for each of 40 links | | 23, 29, 33 |
+| It shows the rejection (96 phones) | 32 | The same after the names | | 33, 74, **77** |
+| The gateway holds the valley's blocks | 344 | 6,336 KB at 18.4 KB/s | 395 | 453 |
+| **The two nodes agree** | **405** | Reconciliation, and 7,310 KB at that rate | **469** | **509, or 1.08 times** |
+| The valley is final at the far node | 725 | 6,336 KB up the uplink, and the last slice's heads down | **768** | **862** |
+| A phone shows all its old payments as final | | | | 1,104, and **1,368 phones not by 1,290** |
+| The healthy gateway is behind, at most | 5 | The feed's pace | 5 | 7 |
+
+| Single requests, with 3,000 phones | Count | Typical | Slowest 1% |
+|---|---|---|---|
+| A sale in the healthy valley is final | 610 | 3.7 | 13.5 |
+| A stall in the merging valley sees a sale, until agreement | 855 | 7.2 | 84 |
+| It has its answer: 844 accepted, 11 Risky | | 68 | 153 |
+| It sees a sale, afterwards | 1,180 | 5.5 | 34 |
+| It has its answer: **all 1,180 accepted** | | 14 | 81 |
+
+| Percent of the time up to agreement | Computing | On disk | Sending | Only receiving | Links idle |
+|---|---|---|---|---|---|
+| Gateway | 18 | 0 | 81 | 1 | 0 |
+| Far node | 29 | 0 | 67 | 3 | 0 |
+| Ledger | 16 | 0 | 6 | 76 | 2 |
+| An average wallet | 0.3 | not measured | 4.0 | | waits for the far node |
+
+The bridge was 91% full towards the far node, the uplink 97% full, and the machine 60% idle. The far node's heap was 464 MB with no phones, and 483 MB with them.
+**All 74,736 answers of the wallets agreed with the nodes' dumps,** and no stall accepted a cheat's sale that the far node knew to be spent.
+The far node's dump of the run with no phones, 8,753,643 blocks, passed `bench/rule.py`. The dumps of the run with phones were not checked against the rule.
+
+### Why the last were last
+- **Finality on the phones waits for the window, which is too small at this size.** Nearly half were still waiting seven minutes after the far node had everything, though sales then took only 10 s, so the roads had room.
+  Eight wallets for each neighbour, at a round trip of several seconds, is a few a second. We tuned it on 730 wallets. A wallet stops waiting 30 minutes after it first heard of the backlog, and no run lasted so long.
+  A window that grows while round trips stay short was not tried.
+- The five last rejections all came at 77 s, 32 to 39 links away and 44 s after the last flag. So the urgent check did not serve them. That is not traced.
+- Six sales of the third and fourth minutes had their answers only after 500 to 780 s. We infer that they needed provisional money of the valley's backlog. One of the first minute was seen only after 385 s, which is not traced.
+- Every healthy sale of over 11 s was in the first minute. Those wallets share their cores with the other 3,000, which are then checking the ledger's names.
+  On 07bc53bf the 99th percentile was 12 s with 30 wallets, and 26 s with 1,000 on 8 cores. So the earlier 22 s was probably the rig's, and no change was made for it.
+- The valley's finality waits for the uplink. With phones, sales and their chains take 1.3 MB of it in the whole run.
+
+### What stands in the way
+- **Time to agree is 1.16 times its floor, and the aim is 1.1.** The bridge also carries 0.4 MB of standings, names and reconciliation, and about 30 s of computing follow the last byte.
+  On a machine with 8 cores for the three nodes, 07bc53bf took 459 s. The 4 s gained since do not show in one run on 3 cores.
+- **The valley is final at 1.06 times its floor.** The aim of 750 s leaves 25 s for all else on the uplink. Nothing new was tried for it.
+- **Bare nodes.** [The right answers added 1.53 MB](cost-of-the-right-answers.md#where-the-bytes-are), so the floor is 379 s, and 391 s is 1.03 times that. The link idles for 8 s, and no longer for 28. That case was not run again.
+
+## Beside 3daae852
+Its `forge` cannot fill a ledger's database from one side. So a program of ten lines, built from that commit, called its `record_checkpoints`, and `--forge-with` named a script that ran both.
+These runs had the trace of seed 481907 at full size, and a machine of 8 cores each.
+
+| One run each | 3daae852, no phones | 07bc53bf, no phones | 3daae852, 1,000 phones | 07bc53bf, 1,000 phones |
+|---|---|---|---|---|
+| Every flip is proved | 507 s | 21 s | Not by 900 s | 32 s |
+| The last rejection on a phone | | | 814 s | 79 s |
+| Time to agree | 530 s | 459 s | Not by 900 s | 527 s |
+| The healthy gateway is behind, at most | 89 s | 4 s | 248 s | 6 s |
+| Sales with no answer | | | 279 of 510 | None of 509 |
+| The far node's heap | **510 MB** | **469 MB** | It never admitted the bundle. | 473 MB |
+
+The old wallets kept their machine's load near 300, so that column measures the processors too. Its answers were not checked.
