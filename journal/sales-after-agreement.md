@@ -112,7 +112,7 @@ The far node's dump of the run with no phones, 8,753,643 blocks, passed `bench/r
 - The five last rejections all came at 77 s, 32 to 39 links away and 44 s after the last flag. So the urgent check did not serve them. That is not traced.
 - Six sales of the third and fourth minutes had their answers only after 500 to 780 s. We infer that they needed provisional money of the valley's backlog. One of the first minute was seen only after 385 s, which is not traced.
 - Every healthy sale of over 11 s was in the first minute. Those wallets share their cores with the other 3,000, which are then checking the ledger's names.
-  On 07bc53bf the 99th percentile was 12 s with 30 wallets, and 26 s with 1,000 on 8 cores. So the earlier 22 s was probably the rig's, and no change was made for it.
+  On 07bc53bf the 99th percentile was 12 s with 30 wallets, and 26 s with 1,000 on 8 cores. So the earlier 22 s may have been the rig's, and no change was made for it.
 - The valley's finality waits for the uplink. With phones, sales and their chains take 1.3 MB of it in the whole run.
 
 ### What stands in the way
