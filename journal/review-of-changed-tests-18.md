@@ -5,7 +5,7 @@ It goes up to 0a66abbe, and the reader wrote none of these changes. They were re
 | Change | What it no longer demands | Repair |
 |---|---|---|
 | `urgent_messages_that_fill_a_slow_radio…`, in 1d8954ff | It asked that a message arrive within 15 s on one seed. It then asked only for a median of 21 seeds, so ten could never arrive, and a link did die. | Made in 5a034fe3, which mends that link. The test has its 15 s back, and every seed must deliver. |
-| `small_gains_in_a_long_route_are_announced_together`, in c68a7baf | The route may take 180 s where it had 60, and the bound of four announcements is gone. So nothing checks that gains are announced together, only that they come late. The test was new, and the commit does not mention the change. | Bound the announcements again. |
+| `small_gains_in_a_long_route_are_announced_together`, in c68a7baf | The route may take 180 s where it had 60, and the bound of four announcements is gone. So nothing checks that gains are announced together, only that they come late. The test was new, and the commit does not mention the change. | Made: at most four announcements, and the route within 120 s. The first 60 s cannot hold, since two relays in a row may each hold a gain back for a minute. |
 | `a_stall_asks_again_if_the_gateway_could_not_yet_judge_its_sale`, in e7c8298f | It is another test. The heads are lost for good, and it asks for `Pending` after 3 s and a pass within 10 s. It had asked for `Delayed` after 7 s, and a pass once the heads came. The test was new, and the commit gives no reason. | Test a delayed check that the heads then end, if that can still happen. |
 | The four open seeds of a lying relay, in 229892ee and 483f01a6 | Each had to fail with its own message. Now any of five will do, and two were added: that a phone and the ledger hold different blocks, and that a wallet has not caught up. A lost block, or a wallet that is stuck for good, would read the same. | Check that those seeds settle when they are given longer. |
 | CI's folders are in memory | No test's limit changed, but CI no longer meets a slow sync or a real file system, unless a test simulates one. The tests on real processes also start when the machine has room, so they meet less load by chance. [Its entry](ci-on-a-slow-machine.md) says the first. | Run `./test` on a disk before a release. |
