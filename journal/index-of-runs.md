@@ -8,7 +8,7 @@ What was measured or checked, on the commit that each entry names. [Performance]
 | [wrong-answers-accounted-for](wrong-answers-accounted-for.md) | Each known wrong answer, and whether the new formats cure it. |
 | [baseline](baseline.md) | The first version, and its figures. |
 | [whole-valley](whole-valley.md) | 40,000 phones on many machines gave no wrong final answer, but did not settle. |
-| [six-catchments](six-catchments.md) | The same number of phones in six full catchments, on this version. |
+| [six-catchments](six-catchments.md) | Six full catchments gave no wrong final answer, and 75 of 10,954 payments were final too late. What grows with the phones. |
 | [final-figures](final-figures.md) | This version against 4dd88e3a and the baseline. |
 | [cost-of-the-right-answers](cost-of-the-right-answers.md) | Order tags, named heads and the other fixes take a full-size merge from 320 s to 392 s. |
 | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |

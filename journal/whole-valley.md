@@ -1,6 +1,6 @@
 # The whole valley
 
-The driver and the judge were written before their author had read the protocol's source. The three fixes below are by the same author.
+[A later run](six-catchments.md) has six full catchments. The driver and the judge were written before their author had read the protocol's source. The three fixes below are by the same author.
 
 ## The question
 No run had had light wallets on more than one machine. One machine of 32 cores holds one catchment, and cannot lose its power.
