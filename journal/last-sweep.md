@@ -1,6 +1,31 @@
 # The last sweep of fresh seeds
 Each thousand seeds has 300 plain ones, 100 with days and batches, 70 busy ones, 100 with guards, 50 with roll-ups, 70 in the certified liar's range, 100 in the agency's,
-20 of each of the eight scenes, and 50 of the notaries. A range's seeds begin at an offset that no earlier sweep had used.
+20 of each of the eight scenes, and 50 of the notaries. Each range's seeds begin at an offset that the journal does not mention.
+
+## The sweep of record
+On 4dc918ef, at offset 73,000,000, TOTAL seeds ran and NFAIL failed. One is a fork that the product should have prevented. None of the others lost money.
+
+| Seeds | Cause | Verdict |
+|---|---|---|
+| 1152921504679884003 | [A fork past a stamp](#a-fork-past-a-stamp) | **An open bug** |
+| 1573008034, 73021227, 73031016, 2473037010 | [Two ledger processes](#two-ledger-processes) | An open bug |
+| 72057594110940964 | [A late gap](#two-stalls), which held up the operator's overrule of a ledger that awaited a cheat as a gateway. What filled the first gap was not traced. | An open bug |
+| 73016052, 73023251 | Lines of 30 and 29 with a lying relay, which settled after 1,042 s and 469 s. In the first, queues reached 150 s. The second was classified by its plan and message. | B26 |
+| 73001136 | A ledger committed a checkpoint, stored its named winner, and lost power before it released either. A snapshot then took that checkpoint from every copy, the notaries' too, since the fault spares only released ones. No other device had heard of it. | The simulation |
+| 2305843009286694978 | The simulation signs closing orders outside the agency's node, and gives the ledger only the latest. That one had lapsed, and the node went on waiting for the one before it. | The simulation |
+| 2305843009286695021 | The agency's old phone spent all its money. The simulation's officer then minted one cent at a time, and the node kept each for the stalls. | The simulation |
+| 1573006022, 1573023062 | Both nodes had restarted, and the check read the backlog from the peer's new process. The missing block was signed after the backlog had been described. | The check |
+| 2173015007 | As 2261004014 below. | The check |
+| 72057594110929946, 2305843009286726961 | A stand-in took over with the ledger's own word that the payment was applied, and that outweighed a dispute. In the second seed the word was 20 ms older than the dispute. | The check |
+| 3073030006 | A payment to the owner herself was in dispute until a block came. We take that for her own rival, which the check does not count. | The check, by inference |
+| 1573031014 | A batched payment was not durable on its payee's disk. It had been final for 7 s, and this check has no excuse for that. What dropped it was not traced. | The check, by inference |
+| 73010163 | The host is the forger, whose own lattice has forged blocks and whose messages are spoilt. It was classified by that alone. | The check, by inference |
+MORE
+No check was changed for these, so a new deal can bring any of them into CI.
+
+## Has a lying relay become worse?
+Seed 12323 became slow when a watch gained a byte, and [a review](review-of-changed-tests-19.md) asked for a control. We ran the same 118 long lines with a lying relay, from seed 73,100,000 on, with both builds.
+Three took over 300 s on 07bc53bf, and none on 4dc918ef. Seed 12323 passes there too, and is a passing test again.
 
 ## Before the last changes
 On 07bc53bf, at offset 61,000,000, 13,670 seeds ran and 25 failed.
@@ -14,6 +39,8 @@ On 07bc53bf, at offset 61,000,000, 13,670 seeds ran and 25 failed.
 | 61013219 | A line of 30 with [a lying relay](#the-lying-relay), and queues of over 30 s | B26 |
 | 72057594098931976 | With a deadline of 500 ms the ledger forced a top-up, so its cents were forfeited. The check counted only what a top-up moves. | The check counts both, as [the rule of debts](../docs/debts.md#what-is-owed) does. |
 | 2261004014 | A dispute waited only for the end of a merge, since the peer's head was held. A restart began a new merge, which ended it. | The answer is right. The check is unchanged, since nothing else would judge a dispute across a restart. |
+
+On d187b282, at offset 63,000,000, 7,620 seeds ran. Two long lines with a liar settled late, and were classified by their plans and messages.
 
 ## A rejection that a new key reopens
 Any new ledger key voids the named winners, so a light wallet judges again each rejection that may rest on one. The check reads the wallet's entries, and excused that only after void checkpoints.
@@ -69,4 +96,5 @@ All three fail with their own messages on a build of that commit with the `walle
 ## A fork past a stamp
 **Seed 1152921504679884003 is a bug of the product, and is open.** A gateway had just restarted, and had a link to the ledger and no route yet. So it took a wiped phone's head query as a kiosk does, and named her in a challenge.
 The ledger held her later signed head, and said that she was outdated. A kiosk then answers in its own name, which ends no wiped phone's wait. But the route had come with the same reply, so the report was a gateway's, and named her old head. She signed six seconds later.
-`release_stamped_queries` should pass such a query on to the ledger if the node has become a gateway.
+`release_stamped_queries` should pass such a query on to the ledger if the node has become a gateway, by pushing it to `head_queries` when it has no stamp and `is_gateway` holds.
+With those four lines on 4dc918ef the seed passes, and she signs after her later blocks. Nothing else was run with them, and they came too late to be merged.
