@@ -3,14 +3,14 @@ Each thousand seeds has 300 plain ones, 100 with days and batches, 70 busy ones,
 20 of each of the eight scenes, and 50 of the notaries. Each range's seeds begin at an offset that the journal does not mention.
 
 ## The sweep of record
-On 4dc918ef, at offset 73,000,000, TOTAL seeds ran and NFAIL failed. One is a fork that the product should have prevented. None of the others lost money.
+On 4dc918ef, at offset 73,000,000, 50,000 seeds ran and 22 failed. One is a fork that the product should have prevented. We saw no loss of money in the others.
 
 | Seeds | Cause | Verdict |
 |---|---|---|
-| 1152921504679884003 | [A fork past a stamp](#a-fork-past-a-stamp) | **An open bug** |
-| 1573008034, 73021227, 73031016, 2473037010 | [Two ledger processes](#two-ledger-processes) | An open bug |
+| 1152921504679884003 | [A fork past a stamp](#a-fork-past-a-stamp) | **A bug,** fixed in f05db03f |
+| 1573008034, 73021227, 73031016, 2473037010, 1573045067 | [Two ledger processes](#two-ledger-processes) | An open bug |
 | 72057594110940964 | [A late gap](#two-stalls), which held up the operator's overrule of a ledger that awaited a cheat as a gateway. What filled the first gap was not traced. | An open bug |
-| 73016052, 73023251 | Lines of 30 and 29 with a lying relay, which settled after 1,042 s and 469 s. In the first, queues reached 150 s. The second was classified by its plan and message. | B26 |
+| 73016052, 73023251, 73047110 | Lines of 30, 29 and 28 with a lying relay, which settled after 1,042, 469 and 323 s. In the first, queues reached 150 s. The others were classified by their plans and messages. | B26 |
 | 73001136 | A ledger committed a checkpoint, stored its named winner, and lost power before it released either. A snapshot then took that checkpoint from every copy, the notaries' too, since the fault spares only released ones. No other device had heard of it. | The simulation |
 | 2305843009286694978 | The simulation signs closing orders outside the agency's node, and gives the ledger only the latest. That one had lapsed, and the node went on waiting for the one before it. | The simulation |
 | 2305843009286695021 | The agency's old phone spent all its money. The simulation's officer then minted one cent at a time, and the node kept each for the stalls. | The simulation |
@@ -20,7 +20,8 @@ On 4dc918ef, at offset 73,000,000, TOTAL seeds ran and NFAIL failed. One is a fo
 | 3073030006 | A payment to the owner herself was in dispute until a block came. We take that for her own rival, which the check does not count. | The check, by inference |
 | 1573031014 | A batched payment was not durable on its payee's disk. It had been final for 7 s, and this check has no excuse for that. What dropped it was not traced. | The check, by inference |
 | 73010163 | The host is the forger, whose own lattice has forged blocks and whose messages are spoilt. It was classified by that alone. | The check, by inference |
-MORE
+| 2373047011 | After a restart a full node called a check unanswered, and 200 ms later unchecked, as it had before the restart. One block had come meanwhile. | Not traced |
+
 No check was changed for these, so a new deal can bring any of them into CI.
 
 ## Has a lying relay become worse?
@@ -59,7 +60,7 @@ The repayment names the loser and its face, but a debtor could sign one with a s
 She ended with 364 cents, and in arrears.
 
 ## Two ledger processes
-A later description of a backlog by the same peer [replaces the earlier one](named-heads.md), and a peer is a key. In all three seeds a gateway awaited one process's backlog, and the other then described a larger one that lacked some of its unanchored blocks.
+A later description of a backlog by the same peer [replaces the earlier one](named-heads.md), and a peer is a key. In each of these seeds a gateway awaited one process's backlog, and the other then described a larger one that lacked some of its unanchored blocks. We read that from the sizes of the backlogs that the gateway awaited.
 To keep both, a gateway would have to keep a backlog for each of its links to the ledger, and an uplink that comes and goes would fill all sixteen.
 
 ## Two stalls
@@ -94,7 +95,7 @@ All three fail with their own messages on a build of that commit with the `walle
 | 973 | It is B26. The wallet replaced its query every 5 to 10 s. Six reports with its new leaf came, each over 30 s after its query, and it took none. |
 
 ## A fork past a stamp
-**Seed 1152921504679884003 is a bug of the product, and is open.** A gateway had just restarted, and had a link to the ledger and no route yet. So it took a wiped phone's head query as a kiosk does, and named her in a challenge.
+**Seed 1152921504679884003 was a bug of the product.** A gateway had just restarted, and had a link to the ledger and no route yet. So it took a wiped phone's head query as a kiosk does, and named her in a challenge.
 The ledger held her later signed head, and said that she was outdated. A kiosk then answers in its own name, which ends no wiped phone's wait. But the route had come with the same reply, so the report was a gateway's, and named her old head. She signed six seconds later.
-`release_stamped_queries` should pass such a query on to the ledger if the node has become a gateway, by pushing it to `head_queries` when it has no stamp and `is_gateway` holds.
-With those four lines on 4dc918ef the seed passes, and she signs after her later blocks. Nothing else was run with them, and they came too late to be merged.
+`release_stamped_queries` now passes such a query on to the ledger if the node has become a gateway. The seed then passes, and she signs after her later blocks.
+`kiosk_that_has_become_a_gateway…` fails without that. On f05db03f, which has the fix, 2,100 more fresh seeds ran, at offset 74,000,000, and none failed.
