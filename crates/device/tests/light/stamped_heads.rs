@@ -342,3 +342,23 @@ fn a_wallet_with_many_links_spares_its_pings_until_its_village_has_started() {
     CROWD.for_each(|wallet| mesh.cut(OWNER, wallet));
     assert!(!mesh[OWNER].should_spare_pings());
 }
+
+#[test]
+fn kiosk_that_has_become_a_gateway_does_not_answer_an_outdated_asker_by_itself() {
+    let mut mesh = village_with(0);
+    let (paid, _) = pay_walker(&mut mesh);
+    mesh.is_settling = false;
+    watch(&mut mesh, |from, to, message| {
+        let is_stamp_from_road = (from, to) == (PARENT, KIOSK) && matches!(message, Message::Age(_));
+        if is_stamp_from_road || from == LEDGER && brings_blocks(&message) { None } else { Some(message) }
+    });
+    deliver(&mut mesh, &paid, LEDGER);
+    mesh.cut_off(WALKER);
+    mesh.wait(2);
+    start_in_crowd(&mut mesh, MemoryDisk::default());
+    mesh.wait(1);
+    mesh.join(LEDGER, KIOSK);
+    mesh.throughout(60, |mesh| !mesh[OWNER].may_sign() || holds(mesh, &paid));
+    mesh.stop_meddling();
+    mesh.within(120, |mesh| mesh[OWNER].may_sign() && holds(mesh, &paid));
+}
