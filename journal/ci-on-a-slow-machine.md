@@ -29,6 +29,7 @@ Each had the dependencies built already.
 | 1d8954ff | Builds, benchmarks and other tests, at a load of up to 500 | Stopped after 17 minutes | 430 s | Seven. A turn ends after 3 s, so a machine that others fill is still overloaded. |
 | f1b67246 | A release build, and a few small runs | 1,005 s | 301 s | None |
 | 0a66abbe | The same | 990 s | 267 s | None |
+| 4dc918ef | A release build | 1,083 s | 424 s | None. Three tests failed for other reasons: two needed a checkpoint that is now split, and one read a balance from a node that now waits for its peers. |
 
 So CI misses its aim of 600 s. It needs about 17,000 s of processor, which is 530 s of 32 cores with none idle.
 

@@ -64,3 +64,7 @@ The product is the same. This goes up to 7d7bcbd6, and includes the change to `r
 | `release_upgrade.py` | It allows a `time` of 0 to become null, and nothing else. That too is in the changelog. |
 
 The reading covered only changes. The check from outside has since found a wrong answer on 4dc918ef: a light wallet shows a refund that is only confirmed as a sale.
+
+## Added afterwards
+`hundreds_of_rows_paid_ahead…` was read by somebody other than its author. It was an expected failure. It now requires that 600 and 17 rows are refused, and that the 128 grants which are allowed hide no later one.
+The corrections to the new outside judges, for two ledger processes, refused dumps and empty checkpoints, have had no second reader. Nor has the allowance in `bench/release_upgrade.py` for an undated send.
