@@ -30,6 +30,7 @@ Each had the dependencies built already.
 | f1b67246 | A release build, and a few small runs | 1,005 s | 301 s | None |
 | 0a66abbe | The same | 990 s | 267 s | None |
 | 4dc918ef | A release build | 1,083 s | 424 s | None. Three tests failed for other reasons: two needed a checkpoint that is now split, and one read a balance from a node that now waits for its peers. |
+| f05db03f | A sweep of seeds, and four runs of the check from outside | 980 s | 272 s | None |
 
 So CI misses its aim of 600 s. It needs about 17,000 s of processor, which is 530 s of 32 cores with none idle.
 
