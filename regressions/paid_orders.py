@@ -1,0 +1,121 @@
+#!/usr/bin/env python3
+"""Whether an order has been paid, after retries and refunds."""
+
+import time
+from pathlib import Path
+
+from rigs.cases import case, main
+from rigs.console import done
+from rigs.households import market, refund
+from rigs.lost_sales import buy, spend_all_in_town
+from rigs.programme import Programme
+from rigs.sales import show_request, till, tills_advice
+from rigs.stalls import serve
+from rigs.waiting import need, poll
+from rigs.world import GRANT, has, running, settled
+
+
+@case
+def retry_of_a_served_sale_is_handed_over_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall serves a sale. The customer's phone drowns, and her new one retries that order in town, where
+    it wins. A second screen opens the retry. In the control the first screen is still on that sale."""
+    with running(binary, "p-s p'-G s-G p-G", off="p'") as mesh:
+        payer, new_phone, stall = mesh["p p' s"]
+        mesh.cut("p-G s-G")
+        time.sleep(15)
+        mesh.pass_hours(2)
+        time.sleep(25)
+        stall.ask("requests/rice?amount=900&will_serve=true", method="PUT")
+        code = {"text": stall.call("request?key=rice&amount=900")["text"]}
+        name = payer.call("request/read", code)["request"]
+        first = payer.pay(stall, 900, "order", request=name)
+        assert tills_advice(stall, "rice", 900) == "accept"
+        assert serve(stall, "requests/rice", "one") == {"advice": "accept", "earlier": None}
+        payer.kill()
+        mesh.pass_hours(1)
+        new_phone.start()
+        new_phone.ready()
+        new_phone.call("request/read", code)
+        retry = new_phone.pay(stall, 900, "order", request=name)
+        new_phone.see_final(retry)
+        mesh.heal("s-G")
+        stall.see_final(retry)
+        need(lambda: stall.entry(first).get("loss") == "settled", "discharge")
+        assert need(lambda: stall.entry(retry).get("note"), "note")["request"] == name
+        if not trigger:
+            serve(stall, "requests/rice", "one")
+        lead, told = stall.entry(retry)["unfinished_sale"], serve(stall, f"history/{retry}", "two")
+        money = stall.money()
+        seen = f"the second screen is told {told}, and `unfinished_sale` is {lead}."
+        seen += f" She has been paid {money['final'] - GRANT}, and has lost {money['lost']}"
+        return told["advice"] != "accept" or bool(told["earlier"] or lead), seen
+
+
+@case
+def key_of_a_plain_payment_passes_for_a_request(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """She has paid a stall 5.00 with no request. She now pays a request for 5.00, with the trigger by the same key."""
+    with running(binary, "p-G s-G p-s") as mesh:
+        payer, stall = mesh["p s"]
+        first = payer.pay(stall, 500, "one")
+        stall.see_final(first)
+        name = show_request(stall, payer, "rice", 500)
+        status, answer = payer.order(stall, 500, "one" if trigger else "two", request=name)
+        again = payer.order(stall, 500, "three", request=name)[1].get("code")
+        paid = poll(lambda: till(stall, "rice", 500).get("paid"), bool, 15)
+        seen = f"it got {status}, with the old payment: {answer.get('id') == first}. A new key gets {again}"
+        return paid == 500, f"{seen}, and the till has {paid} paid"
+
+
+@case
+def wallet_counts_a_refunded_part_towards_its_request(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A customer pays 8.00 of a request for 9.00, which with the trigger is refunded. She then reads the code again."""
+    with Programme(binary) as office:
+        market(office)
+        request = "PUT requests/rice?amount=900"
+        done(office, request, at="stall")
+        code = done(office, "GET request?key=rice&amount=900", at="stall").json()["text"]
+        done(office, "POST request/read", {"text": code}, "payer")
+        office.ok("pay", code.replace("amount=900&", ""), 800, "--data", "payer")
+        need(lambda: done(office, request, at="stall").json()["paid"] == 800, "first part")
+        if trigger:
+            back = refund(office, done(office, "GET history?direction=in", at="stall").json()["payments"][0]["id"])
+            need(lambda: office.get("payer", f"history/{back}").get("stage") == "final", "refund at the customer")
+        wanted = 900 - done(office, request, at="stall").json()["paid"]
+        left = done(office, "POST request/read", {"text": code}, "payer").json()["left"]
+        return wanted == left, f"the till wants {wanted} cents, and her wallet will pay at most {left}"
+
+
+@case
+def short_refund_is_counted_as_paid_and_cannot_be_repeated(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall refunds a final sale from money that a cheat has paid her. In the control he spends it only
+    once."""
+    with running(binary, "s-G p-s p'-G c-s c-G h-s h-G", grants={"s": 1}) as mesh:
+        stall, cheat, customer, supplier = mesh["s p c h"]
+        sale = buy(customer, stall, "rice", 900)
+        settled(stall, customer)
+        mesh.cut("s-G c-G h-G")
+        cheat.pay(stall, 9000)
+        has(stall, 9901)
+        stall.pay(supplier, 8000)
+        refund = need(lambda: stall.call(f"history/{sale}/refund", {"confirm": True}), "refund")["id"]
+        if trigger:
+            spend_all_in_town(mesh)
+        cheat.kill()
+        mesh.heal()
+        stall.see_final(refund)
+        stall.see_final(supplier.pay(stall, 20_000))
+        time.sleep(45)
+        minute = int(time.time()) // 60 * 60
+        takings = stall.call(f"takings?bounds={minute - 3600},{minute + 3600}") or {}
+        counted, got = takings["periods"][0]["refunded"], customer.money()["balance"] - (GRANT - 900)
+        status, answer = stall.ask(f"history/{sale}/refund", {"confirm": True})
+        seen = f"the customer got {got} of 900, the stall has {stall.money()['final']} final"
+        seen += f", her takings say refunded={counted}"
+        return (
+            got == counted == 900,
+            f"{seen} with incomplete={takings['incomplete']}, and another tap gets {status} {answer.get('code')}",
+        )
+
+
+if __name__ == "__main__":
+    main()
