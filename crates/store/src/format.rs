@@ -8,7 +8,7 @@ use kestrel_lattice::{BlockId, Checkpoint, Network, PublicKey, Ref};
 use serde::{Deserialize, Serialize};
 
 /// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 /// The oldest version that is still read. Every record of it means the same in [`FORMAT`], which has only added others.
 pub const OLDEST_FORMAT: u32 = 5;
 

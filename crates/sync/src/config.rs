@@ -73,8 +73,8 @@ pub struct Config {
 impl Config {
     /// What every real device uses.
     pub const DEFAULT: Self = Self {
-        oldest_version: 6,
-        newest_version: 6,
+        oldest_version: 7,
+        newest_version: 7,
         inline_bytes: 96 << 10,
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,

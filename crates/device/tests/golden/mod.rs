@@ -29,14 +29,17 @@ fn golden_records() {
 }
 
 #[test]
-fn every_record_of_formats_7_to_10_keeps_its_meaning() {
+fn every_record_of_formats_7_to_11_keeps_its_meaning() {
     fn survives<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
         postcard::from_bytes::<T>(bytes).is_ok_and(|record| postcard::to_stdvec(&record).unwrap() == bytes)
     }
-    for line in concat!(include_str!("records-7.txt"), include_str!("records-9.txt"), include_str!("records-10.txt"))
-        .lines()
-        .filter_map(|line| line.strip_prefix("    "))
-    {
+    let formats = [
+        include_str!("records-7.txt"),
+        include_str!("records-9.txt"),
+        include_str!("records-10.txt"),
+        include_str!("records-11.txt"),
+    ];
+    for line in formats.into_iter().flat_map(str::lines).filter_map(|line| line.strip_prefix("    ")) {
         let bytes = hex::decode(line).unwrap();
         assert!(survives::<LogEntry>(&bytes) || survives::<Record>(&bytes), "{line}");
     }

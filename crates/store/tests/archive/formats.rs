@@ -48,7 +48,7 @@ fn golden_folder() {
 }
 
 #[test]
-fn a_folder_of_format_5_to_10_is_read_and_marked_so_that_its_version_refuses_it() {
+fn a_folder_of_format_5_to_11_is_read_and_marked_so_that_its_version_refuses_it() {
     let fixture = Fixture::new(1);
     let items = history(&fixture, 1, STEPS);
     let folders = [
@@ -57,6 +57,7 @@ fn a_folder_of_format_5_to_10_is_read_and_marked_so_that_its_version_refuses_it(
         (7, include_str!("../golden/format-7.txt")),
         (9, include_str!("../golden/format-9.txt")),
         (10, include_str!("../golden/format-10.txt")),
+        (11, include_str!("../golden/format-11.txt")),
     ];
     for ((older, folder), fuse) in folders.into_iter().flat_map(|it| (0..5).map(move |fuse| (it, fuse))) {
         let mut disk = from_text(folder);

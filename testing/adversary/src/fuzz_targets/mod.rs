@@ -86,7 +86,7 @@ impl Target {
 
 /// One message of every kind, and one record of every kind in a wallet's logs.
 static MESSAGES: LazyLock<Vec<Vec<u8>>> =
-    LazyLock::new(|| samples(include_str!("../../../../crates/device/tests/golden/messages-6.txt")));
+    LazyLock::new(|| samples(include_str!("../../../../crates/device/tests/golden/messages-7.txt")));
 static RECORDS: LazyLock<Vec<Vec<u8>>> =
     LazyLock::new(|| samples(include_str!("../../../../crates/device/tests/golden/records-9.txt")));
 
