@@ -69,7 +69,7 @@ fn a_folder_of_format_5_to_11_is_read_and_marked_so_that_its_version_refuses_it(
         disk.tamper(|name, bytes, synced| assert!(name != UPGRADE_MARKER || synced == bytes.len()));
         // A wallet log's record: its mark, length and CRC, and then the version.
         let marker = disk.open(UPGRADE_MARKER).unwrap();
-        assert_eq!(hex::encode(&marker.bytes()[..9]), "d15801000536d0450b");
+        assert_eq!(hex::encode(&marker.bytes()[..9]), "d1580100a6a3b4db0c");
 
         let lattice = open(&mut disk, &fixture);
         assert_eq!((format, lattice.store().dropped()), (older, 0));
