@@ -162,6 +162,98 @@ fn a_row_is_never_taken_for_a_title_or_a_total() {
 }
 
 #[test]
+fn a_household_with_no_address_is_a_fault_whichever_of_its_cells_says_total() {
+    let layouts = [
+        ("household,damage,address,cents", "H1,partial,{A},5000", "H2,WORD,,CENTS"),
+        ("damage,household,address,cents", "partial,H1,{A},5000", "WORD,H2,,CENTS"),
+        ("no,address,cents,damage", "7,{A},5000,partial", "8,,CENTS,WORD"),
+        ("damage,no,address,cents", "partial,70,{A},5000", "WORD,72,,CENTS"),
+        ("name,address,cents,remark", "Ann,{A},5000,", "Bea,,CENTS,WORD loss of house"),
+        ("name,address,cents", "Ann,{A},5000", "Suma Begum,,CENTS"),
+    ];
+    for (header, sound, unaddressed) in layouts {
+        for word in ["total", "TOTAL", "Totale", "Suma", "إجمالي"] {
+            for (rows, cents) in [(1, 5000), (2, 10_000), (2, 5000)] {
+                let above = [sound.into(), sound.replace("{A}", "{B}")][..rows].join("\n");
+                let row = unaddressed.replace("WORD", word).replace("CENTS", &cents.to_string());
+                let text = format!("{header}\n{above}\n{row}\n{}", sound.replace("{A}", "{C}"));
+                assert_eq!(faults(&text), [(rows as u64 + 2, Fault::Address)], "{text}");
+            }
+        }
+    }
+    assert_eq!(faults("village,damage,address,cents\nN,partial,{A},5\nN,total,,5"), [(3, Fault::Address)]);
+    assert_eq!(faults("name,address,cents\nAnn,{A},5\nSuma,,5"), [(3, Fault::Address)]);
+}
+
+#[test]
+fn totals_with_a_group_a_count_or_other_sums_are_skipped() {
+    let rows =
+        "village,name,address,cents,members,fee,currency\nN,H1,{A},5000,4,0.50,KES\nN,H2,{B},125000,3,0.50,KES\n";
+    for subtotal in [
+        "N Total,,,130000,,,",
+        "N,Sous-total,,130000,7,1.00,KES",
+        "Total for May,2 households,,130000,,,",
+        "Jumla,,,130000,,,",
+        "Anything,else,المجموع,130000,,,",
+    ] {
+        assert_three_grants(
+            fill(&format!("{rows}{subtotal}\nS,H3,{{C}},7550,1,0.50,KES\nS Total,,,7550,,,")).as_bytes(),
+        );
+    }
+}
+
+type Warning = (&'static str, Vec<u64>);
+
+fn read_in_shillings(bytes: &[u8]) -> (Vec<(u64, Fault)>, Vec<Warning>) {
+    let file = GrantFile::read(&NETWORK, "May", "KES", bytes).unwrap();
+    (file.faults, file.warnings.iter().map(|warning| (warning.concern.code(), warning.lines.clone())).collect())
+}
+
+#[test]
+fn another_currency_is_a_fault_under_any_title() {
+    for title in ["Payment currency", "CCY", "Devise du paiement", "Sarafu", "عملة الدفع", "Paid in", "Unit", ""]
+    {
+        for other in ["USD", "usd", "$", "US$", "€", "Euros", "US dollar", "دولار", "ＵＳＤ"] {
+            for own in ["KES", "KSh", "Kenyan shillings", ""] {
+                let text = format!("address,amount,{title},note\n{{A}},65.00,{own},x\n{{B}},70.00,{other},x\n");
+                let (faults, _) = read_in_shillings(fill(&text).as_bytes());
+                assert!(matches!(faults[..], [(3, Fault::Currency(2) | Fault::ForeignCurrency)]), "{text}: {faults:?}");
+            }
+        }
+    }
+    let faults = |text: &str| read_in_shillings(fill(text).as_bytes()).0;
+    assert_eq!(faults("address,amount,Currency,Donor currency\n{A},5,KES,USD"), [(2, Fault::Currency(2))]);
+    assert_eq!(faults("address,amount,Payment currency\n{A},5,ALL"), [(2, Fault::ForeignCurrency)]);
+    assert_eq!(faults("address,amount,unit\n{A},500,cents"), [(2, Fault::AmbiguousAmount)]);
+    assert_eq!(faults("All amounts in USD\naddress,amount\n{A},5"), [(3, Fault::ForeignCurrency)]);
+}
+
+#[test]
+fn a_remark_or_a_title_that_could_change_a_sum_is_named_and_others_are_not() {
+    let told = |text: &str| read_in_shillings(fill(text).as_bytes());
+    let warned = |line| (vec![], vec![("other-unit", vec![line])]);
+    assert_eq!(told("address,amount,remark\n{A},5,widow\n{B},5,pay in USD please\n{C},5,tent"), warned(3));
+    assert_eq!(told("Rate: 1 USD = 130 KES\naddress,amount\n{A},5"), warned(1));
+    assert_eq!(told("Figures in thousands\naddress,amount\n{A},5"), warned(1));
+    for harmless in [
+        "May round (KES)\naddress,amount,name,eligible\n{A},5,Bob,ALL",
+        "address,amount,currency rate,remark\n{A},5,130.5,had 5 KES before",
+        "address,cents,unit\n{A},500,cents",
+    ] {
+        assert_eq!(told(harmless), (vec![], vec![]), "{harmless}");
+    }
+}
+
+#[test]
+fn an_amount_or_currency_in_an_older_encoding_names_that() {
+    for (row, byte) in [("1?250,00;", 0xa0), ("1250,00;?", 0x80)] {
+        let text = fill(&format!("address;amount;paid in\n{{A}};{row}"));
+        let bytes = Vec::from_iter(text.bytes().map(|it| if it == b'?' { byte } else { it }));
+        assert_eq!(read_in_shillings(&bytes).0, [(2, Fault::Encoding)]);
+    }
+}
+
+#[test]
 fn a_second_currency_is_a_fault() {
     assert_eq!(faults("address,amount\n{A},$50\n{B},50\n{C},KES 50"), [(4, Fault::Currency(2))]);
     assert_eq!(faults("address,amount,currency\n{A},50,USD\n{B},50,KES"), [(3, Fault::Currency(2))]);

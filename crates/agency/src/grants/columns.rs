@@ -50,6 +50,22 @@ const REFERENCE_TITLES: &[&str] = &[
     "المرجع",
 ];
 const CURRENCY_TITLES: &[&str] = &["currency", "currencycode", "asset", "devise", "moneda", "العملة"];
+/// With other words, these may title a rate of exchange too.
+const CURRENCY_WORDS: &[&str] = &[
+    "currency",
+    "ccy",
+    "curr",
+    "devise",
+    "monnaie",
+    "moneda",
+    "divisa",
+    "moeda",
+    "währung",
+    "valuta",
+    "العملة",
+    "عملة",
+];
+const THOUSAND_WORDS: &[&str] = &["thousands", "millions", "milliers", "miles", "millones", "بالآلاف", "آلاف"];
 /// So many rows are searched for addresses, to tell a wallet's address from a postal one.
 const SAMPLE_ROWS: usize = 100;
 
@@ -58,10 +74,13 @@ pub(super) struct Columns {
     pub payee: usize,
     pub amount: usize,
     pub unit: Unit,
-    /// The currencies that the title of the amounts names.
-    pub title_currencies: Vec<String>,
+    /// The currencies that the title of the amounts or a line above the header names, each with its line.
+    pub title_currencies: Vec<(String, u64)>,
+    /// The lines above the header that speak of another unit, or of several currencies.
+    pub unheeded_titles: Vec<u64>,
     pub reference: Option<usize>,
-    pub currency: Option<usize>,
+    /// Those whose title or cells say that they name each row's currency or unit.
+    pub currencies: Vec<usize>,
     /// Those that are not read, although their titles speak of money.
     pub other_amounts: Vec<usize>,
 }
@@ -94,15 +113,59 @@ impl Columns {
 
         let references = REFERENCE_TITLES.iter().map(|name| all(&|title| title.concat() == *name));
         let references = references.into_iter().find(|columns| !columns.is_empty()).unwrap_or_default();
-        Ok(Self {
+        let mut columns = Self {
             payee,
             amount,
             unit,
-            title_currencies: currencies,
+            title_currencies: currencies.into_iter().map(|label| (label, sheet.header_line())).collect(),
+            unheeded_titles: Vec::new(),
             reference: only(header, &references)?,
-            currency: titles.iter().position(|title| CURRENCY_TITLES.contains(&title.concat().as_str())),
+            currencies: Vec::new(),
             other_amounts,
-        })
+        };
+        columns.currencies = columns.find_currencies(sheet, &titles);
+        columns.read_title_lines(sheet);
+        Ok(columns)
+    }
+
+    pub fn is_read(&self, column: usize) -> bool {
+        [self.payee, self.amount].contains(&column)
+            || self.reference == Some(column)
+            || self.currencies.contains(&column)
+    }
+
+    /// No list of titles is complete, so a column also counts if most of what it has names a currency.
+    fn find_currencies(&self, sheet: &Sheet, titles: &[Vec<String>]) -> Vec<usize> {
+        let unread = Vec::from_iter((0..titles.len()).filter(|column| !self.is_read(*column)));
+        let has_word = Vec::from_iter(titles.iter().map(|title| has_any(title, CURRENCY_WORDS)));
+        let mut majorities = vec![0_i64; titles.len()];
+        for row in sheet.rows().filter(|row| row.cell(self.amount).contains(char::is_numeric)) {
+            for column in unread.iter().copied().filter(|column| !row.cell(*column).is_empty()) {
+                let cell = row.cell(column);
+                let names_one = currency::is_label(cell, sheet.own_currency)
+                    || is_word_for_cents(cell)
+                    || (has_word[column] && !cell.contains(char::is_numeric));
+                majorities[column] += if names_one { 1 } else { -1 };
+            }
+        }
+        let has_exact_title = |column: usize| CURRENCY_TITLES.contains(&titles[column].concat().as_str());
+        unread.into_iter().filter(|column| majorities[*column] > 0 || has_exact_title(*column)).collect()
+    }
+
+    /// A line such as "Amounts in USD" counts as the title does. One with two currencies may only give a rate.
+    fn read_title_lines(&mut self, sheet: &Sheet) {
+        for (line, text) in sheet.title_lines() {
+            let labels = Vec::from_iter(currency::mentioned(text, sheet.own_currency));
+            let names_one = labels.iter().all(|label| currency::agree(labels[0], label));
+            if names_one {
+                self.title_currencies.extend(labels.iter().map(|label| (label.to_string(), line)));
+            }
+            let has_other_unit =
+                has_any(&words(text), THOUSAND_WORDS) || (self.unit == Unit::Whole && speaks_of_cents(text));
+            if !names_one || has_other_unit {
+                self.unheeded_titles.push(line);
+            }
+        }
     }
 
     /// Whether a row reads as titles, so that the rows below it may have another unit or another order of columns.
@@ -174,6 +237,10 @@ impl AmountTitle {
         let unit = if is_cents { Unit::Cents } else { Unit::Whole };
         if is_amount || is_cents { Some(Self { unit, currencies }) } else { None }
     }
+}
+
+pub(super) fn is_word_for_cents(cell: &str) -> bool {
+    CENT_WORDS.iter().any(|word| word.eq_ignore_ascii_case(cell))
 }
 
 /// Whether a cell has a word for cents.

@@ -22,6 +22,44 @@ const CUSTOMARY_CODES: &[(&str, &str)] = &[
     ("RMB", "CNY"),
 ];
 
+/// Codes that are also common words and names, so that they count only under a title that says so.
+const ORDINARY_WORDS: &[&str] =
+    &["ALL", "TOP", "TRY", "CUP", "BOB", "RON", "MAD", "SOS", "GEL", "PEN", "MOP", "CHE", "XXX"];
+/// The units that offices spell out, in the singular.
+const UNIT_NAMES: &[&str] = &[
+    "dollar",
+    "dólar",
+    "dolar",
+    "dólare",
+    "dolare",
+    "euro",
+    "shilling",
+    "shilingi",
+    "franc",
+    "pound",
+    "rupee",
+    "peso",
+    "dinar",
+    "dirham",
+    "riyal",
+    "rial",
+    "naira",
+    "taka",
+    "birr",
+    "gourde",
+    "kwacha",
+    "دولار",
+    "يورو",
+    "شلن",
+    "جنيه",
+    "دينار",
+    "ريال",
+    "درهم",
+    "ليرة",
+];
+/// The longest name of a currency has fewer bytes.
+const LONGEST_LABEL: usize = 48;
+
 /// In any capitals.
 pub(super) fn is_customary_code(label: &str) -> bool {
     CUSTOMARY_CODES.iter().any(|(customary, _)| customary.eq_ignore_ascii_case(label))
@@ -29,6 +67,9 @@ pub(super) fn is_customary_code(label: &str) -> bool {
 
 /// The currencies that a code may stand for, in any capitals. Other short words, such as `cts` or `mil`, stand for none.
 fn meanings(code: &str) -> Vec<Currency> {
+    if code.len() > 4 {
+        return Vec::new();
+    }
     let code = code.to_ascii_uppercase();
     let official = CUSTOMARY_CODES.iter().filter(|(customary, _)| *customary == code).map(|(_, official)| *official);
     official.chain([code.as_str()]).filter_map(Currency::from_code).collect()
@@ -84,6 +125,38 @@ pub(super) fn plain(cell: &str) -> String {
 /// Whether a label names a currency. `own` is the code in the books, which may be a voucher's and not in ISO 4217.
 pub(super) fn is_known(label: &str, own: &str) -> bool {
     label.eq_ignore_ascii_case(own) || country_and_sign(label).is_some() || !meanings(label).is_empty()
+}
+
+/// Whether a cell is a currency's code, sign or name and nothing else, whatever its column's title says.
+pub(super) fn is_label(cell: &str, own: &str) -> bool {
+    if cell.is_empty() || cell.len() > LONGEST_LABEL || cell.contains(char::is_numeric) {
+        return false;
+    }
+    // An older encoding has lost a sign such as €.
+    if cell.chars().eq([char::REPLACEMENT_CHARACTER]) {
+        return true;
+    }
+    let label = if cell.is_ascii() { cell.trim_end_matches('.').to_owned() } else { plain(cell) };
+    (is_known(&label, own) && !is_ordinary_word(&label)) || label.split_whitespace().any(is_unit_name)
+}
+
+/// The codes in capitals, the signs and the names of currencies in a free text.
+pub(super) fn mentioned<'a>(text: &'a str, own: &str) -> impl Iterator<Item = &'a str> {
+    let is_code = move |word: &str| {
+        let is_capitals = word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase());
+        (is_capitals || is_customary_code(word)) && is_known(word, own) && !is_ordinary_word(word)
+    };
+    let words = text.split(|next: char| !next.is_alphabetic()).filter(move |word| is_code(word) || is_unit_name(word));
+    words.chain(text.matches(|next: char| (next == '$' || !next.is_ascii()) && SIGNS.contains(next)))
+}
+
+fn is_ordinary_word(label: &str) -> bool {
+    ORDINARY_WORDS.iter().any(|word| word.eq_ignore_ascii_case(label))
+}
+
+fn is_unit_name(word: &str) -> bool {
+    let singular = word.strip_suffix(['s', 'S']).unwrap_or(word);
+    UNIT_NAMES.iter().any(|name| name.eq_ignore_ascii_case(singular))
 }
 
 /// Whether two labels can name one currency.

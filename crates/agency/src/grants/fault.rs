@@ -28,6 +28,9 @@ pub enum Fault {
          most two decimals under `amount`, and as a bare whole number under `cents`"
     )]
     AmbiguousAmount,
+    /// Its amount or currency has a character of an older encoding, such as a no-break space or a euro sign.
+    #[error("its amount or currency has a character that is not in UTF-8: save the sheet as \"CSV UTF-8\"")]
+    Encoding,
     /// That earlier line names another currency.
     #[error("its currency is not that of line {0}")]
     Currency(u64),
@@ -149,6 +152,7 @@ impl Fault {
             Self::Address => "address",
             Self::Amount => "amount",
             Self::AmbiguousAmount => "ambiguous-amount",
+            Self::Encoding => "encoding",
             Self::Currency(_) => "currency",
             Self::ForeignCurrency => "foreign-currency",
             Self::Total => "total",

@@ -7,24 +7,8 @@ use kestrel_lattice::{Address, Amount, Hash, Network};
 use super::amounts::{Figure, Notation, Unit};
 use super::columns::{self, Columns};
 use super::sheet::{self, Row, Sheet};
+use super::totals::{Reading, Totals};
 use super::{BadFile, Concern, Fault, Grant, Kind, Name, Warnings, currency};
-
-const TOTAL_WORDS: &[&str] = &[
-    "total",
-    "totals",
-    "subtotal",
-    "sum",
-    "totaux",
-    "somme",
-    "suma",
-    "summe",
-    "gesamt",
-    "مجموع",
-    "المجموع",
-    "إجمالي",
-    "الإجمالي",
-    "الاجمالي",
-];
 
 /// The rows of a file.
 #[derive(Debug, Default)]
@@ -101,15 +85,7 @@ struct OfficeReader<'a> {
     agency: Address,
     /// Each way in which the file has named its currency, with the first line that does so.
     currencies: Vec<(String, u64)>,
-    total: Sum,
-    /// Of the rows since the last total row.
-    subtotal: Sum,
-}
-
-#[derive(Default)]
-struct Sum {
-    rows: usize,
-    cents: u64,
+    totals: Totals,
 }
 
 impl<'a> OfficeReader<'a> {
@@ -126,8 +102,7 @@ impl<'a> OfficeReader<'a> {
             programme: Name::new(Kind::Programme, programme),
             agency: network.agency().address(),
             currencies: Vec::new(),
-            total: Sum::default(),
-            subtotal: Sum::default(),
+            totals: Totals::default(),
         })
     }
 
@@ -146,11 +121,11 @@ impl<'a> OfficeReader<'a> {
                 is_outside_table = true;
             } else if !may_have_payee && self.is_second_header(&row) {
                 is_outside_table = false;
-            } else if !may_have_payee && let Some(is_right) = self.check_total(&row, figure) {
-                if !is_right {
+            } else if !may_have_payee && let Some(reading) = self.read_as_total(&row, figure) {
+                if reading == Reading::WrongTotal {
                     rows.add(row.line, Err(Fault::Total));
                 }
-                self.subtotal = Sum::default();
+                self.totals.begin_group();
                 is_outside_table = true;
             } else if !may_have_payee && figure.is_none() && self.columns.are_retitled_by(&row, self.sheet.own_currency)
             {
@@ -161,7 +136,11 @@ impl<'a> OfficeReader<'a> {
                 if figure.is_some_and(|figure| figure.has_exponent) {
                     rows.file.warnings.add(Concern::Exponent, Some(row.line));
                 }
-                rows.add(row.line, self.grant(&row, payee, figure));
+                let grant = self.grant(&row, payee, figure);
+                if grant.is_ok() && self.mentions_other_currency(&row) {
+                    rows.file.warnings.add(Concern::OtherUnit, Some(row.line));
+                }
+                rows.add(row.line, grant);
                 is_outside_table = false;
             }
         }
@@ -174,11 +153,13 @@ impl<'a> OfficeReader<'a> {
             return Err(Fault::Columns);
         }
         let amount = figure.ok_or(Fault::Amount).and_then(|figure| self.notation.amount(&figure));
-        for sum in [&mut self.total, &mut self.subtotal] {
-            sum.rows += 1;
-            sum.cents = sum.cents.saturating_add(amount.map_or(0, Amount::cents));
+        self.totals.add(row.clone(), amount.map_or(0, Amount::cents));
+        let to = payee.ok_or(Fault::Address)?;
+        let is_garbled = |column: &usize| row.cell(*column).contains(char::REPLACEMENT_CHARACTER);
+        if is_garbled(&self.columns.amount) || self.columns.currencies.iter().any(is_garbled) {
+            return Err(Fault::Encoding);
         }
-        let (to, amount) = (payee.ok_or(Fault::Address)?, amount?);
+        let amount = amount?;
         if to == self.agency {
             return Err(Fault::OwnAddress);
         }
@@ -215,29 +196,29 @@ impl<'a> OfficeReader<'a> {
         is_tags || row.cells.iter().map(sheet::clean).eq(self.sheet.header.iter().map(sheet::clean))
     }
 
-    /// Whether a total row adds up. None if the row is no total.
-    fn check_total(&self, row: &Row, figure: Option<Figure>) -> Option<bool> {
+    /// None if the row may be a household's.
+    fn read_as_total(&self, row: &Row, figure: Option<Figure>) -> Option<Reading> {
         let cents = self.notation.amount(&figure?).ok()?.cents();
-        let matching = [&self.total, &self.subtotal].into_iter().find(|sum| sum.cents == cents);
-        if row.filled().any(|cell| columns::has_any(&columns::words(cell), TOTAL_WORDS)) {
-            return Some(matching.is_some());
+        match self.totals.read(row, cents, &self.columns, self.sheet.own_currency) {
+            Reading::MaybeHousehold => None,
+            total => Some(total),
         }
-        // The "sum" of one row may be a second row that has lost its address.
-        let is_bare_sum = row.filled().count() == 1 && matching.is_some_and(|sum| sum.rows > 1);
-        if is_bare_sum { Some(true) } else { None }
     }
 
-    /// The books, the title, the column of currencies and the label beside the amount must all name one currency.
+    /// The books, the titles, the columns of currencies and the label beside the amount must all name one currency.
     fn check_currencies(&mut self, row: &Row, beside_amount: &str) -> Result<(), Fault> {
-        let (own, in_column) = (self.sheet.own_currency, self.columns.currency.map_or("", |column| row.cell(column)));
-        let in_column = currency::plain(in_column);
-        let in_column = in_column.as_str();
+        let own = self.sheet.own_currency;
+        let in_columns =
+            Vec::from_iter(self.columns.currencies.iter().map(|column| currency::plain(row.cell(*column))));
         let has_other_word = !beside_amount.is_empty() && !currency::is_known(beside_amount, own);
-        if has_other_word || (self.columns.unit == Unit::Whole && columns::speaks_of_cents(in_column)) {
+        let has_other_unit =
+            self.columns.unit == Unit::Whole && in_columns.iter().any(|it| columns::speaks_of_cents(it));
+        if has_other_word || has_other_unit {
             return Err(Fault::AmbiguousAmount);
         }
-        let in_title = self.columns.title_currencies.iter().map(|label| (label.as_str(), self.sheet.header_line()));
-        for (label, line) in in_title.chain([(in_column, row.line), (beside_amount, row.line)]) {
+        let in_titles = self.columns.title_currencies.iter().map(|(label, line)| (label.as_str(), *line));
+        let in_row = in_columns.iter().map(String::as_str).filter(|label| !columns::is_word_for_cents(label));
+        for (label, line) in in_titles.chain(in_row.chain([beside_amount]).map(|label| (label, row.line))) {
             if label.is_empty() {
                 continue;
             }
@@ -255,10 +236,22 @@ impl<'a> OfficeReader<'a> {
         Ok(())
     }
 
+    /// Whether a cell that is not read, such as a remark, names another currency than the books or the file do.
+    fn mentions_other_currency(&self, row: &Row) -> bool {
+        let own = self.sheet.own_currency;
+        let expected = if own.is_empty() { self.currencies.first().map_or("", |(label, _)| label) } else { own };
+        let unread = (0..row.cells.len()).filter(|column| !self.columns.is_read(*column));
+        let mut labels = unread.flat_map(|column| currency::mentioned(row.cell(column), own));
+        labels.any(|label| expected.is_empty() || !currency::agree(expected, label))
+    }
+
     fn finish(self, file: &mut GrantFile) {
         let title = |column: usize| sheet::clean(&self.sheet.header[column]).to_owned();
         if file.grants.is_empty() && file.faults.is_empty() {
             file.warnings.add(Concern::NoRows, None);
+        }
+        for line in &self.columns.unheeded_titles {
+            file.warnings.add(Concern::OtherUnit, Some(*line));
         }
         for column in &self.columns.other_amounts {
             file.warnings.add(Concern::IgnoredColumn(title(*column)), None);

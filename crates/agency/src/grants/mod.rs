@@ -24,6 +24,7 @@ mod names;
 mod repeats;
 mod round;
 mod sheet;
+mod totals;
 mod warnings;
 
 use kestrel_lattice::{Address, Amount};

@@ -22,6 +22,7 @@ pub(super) struct Sheet<'a> {
 }
 
 /// A row below the header.
+#[derive(Clone)]
 pub(super) struct Row {
     /// Where it starts, as an editor counts lines.
     pub line: u64,
@@ -54,11 +55,16 @@ impl<'a> Sheet<'a> {
 
     /// The lines above the header that have an address in a cell. Sorting a sheet with its header leaves such lines.
     pub fn misplaced_lines(&self) -> impl Iterator<Item = u64> {
+        self.title_lines().filter(|(_, text)| self.has_address_cell(text)).map(|(line, _)| line)
+    }
+
+    /// The lines above the header, each with its number.
+    pub fn title_lines(&self) -> impl Iterator<Item = (u64, &str)> {
         let mut start = 0;
-        (1..).zip(line_ends(&self.text[..self.header_start])).filter_map(move |(line, end)| {
+        (1..).zip(line_ends(&self.text[..self.header_start])).map(move |(line, end)| {
             let text = &self.text[start..end];
             start = end;
-            if self.has_address_cell(text) { Some(line) } else { None }
+            (line, text)
         })
     }
 

@@ -23,6 +23,8 @@ pub enum Concern {
     Note,
     /// An amount such as 1.25E+05.
     Exponent,
+    /// A remark or a title names another currency or unit than the amounts are paid in.
+    OtherUnit,
     /// An amount far above the median.
     Large,
     /// An amount far below it. The file may have been cut short.
@@ -111,6 +113,7 @@ impl Concern {
             Self::IgnoredColumn(_) => "ignored-column",
             Self::Note => "note",
             Self::Exponent => "exponent",
+            Self::OtherUnit => "other-unit",
             Self::Large => "large",
             Self::Small => "small",
             Self::SharedAccount => "shared-account",
@@ -126,6 +129,7 @@ impl fmt::Display for Concern {
             Self::IgnoredColumn(title) => write!(f, "the column {title:?} is ignored"),
             Self::Note => write!(f, "skipped as a note, since it has neither an address nor an amount"),
             Self::Exponent => write!(f, "the amount has an exponent, so the spreadsheet may have rounded it"),
+            Self::OtherUnit => write!(f, "it speaks of another currency or unit, and nothing is converted"),
             Self::Large => write!(f, "the amount is at least {UNUSUAL_FACTOR} times the file's median"),
             Self::Small => write!(f, "the amount is at most 1/{UNUSUAL_FACTOR} of the file's median"),
             Self::SharedAccount => write!(f, "several rows pay the same account"),

@@ -102,7 +102,7 @@ struct Spread {
 
 #[derive(Serialize, ToSchema)]
 struct Oddity {
-    /// `no-rows`, `ignored-column`, `note`, `exponent`, `large`, `small`, `shared-account` or `repeat`.
+    /// `no-rows`, `ignored-column`, `note`, `exponent`, `other-unit`, `large`, `small`, `shared-account` or `repeat`.
     code: &'static str,
     detail: String,
     /// How many rows it is about, or 0 for the whole file.
@@ -133,7 +133,7 @@ struct BadRow {
     address: Option<String>,
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records`, `closed-to-agency`, `closing-waits`,
     /// `closing-lapsed`, `reported-lost`, `paid-by-kiosk`, `unusual-amount`, `repeat` or `heir-listed` is held back, and can be confirmed. The others are `columns`,
-    /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
+    /// `quote`, `address`, `amount`, `ambiguous-amount`, `encoding`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded`, `send-arrived`, `not-lacking` and `too-many-ahead`.
     code: &'static str,
     detail: String,
