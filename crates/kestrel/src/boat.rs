@@ -1,7 +1,6 @@
 //! `kestrel boat`: reads the files on a memory stick into a running node, and writes that node's own.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -17,8 +16,8 @@ use crate::client::api::{Api, code};
 use crate::spinner;
 
 const EXTENSION: &str = "kestrel-boat";
-/// In the data folder: the hash of each file that this command has written from it, one to a line.
-const WRITTEN: &str = "boat-written";
+/// The refusals that would fail every later crossing, if the file stayed among those that are read.
+const UNREADABLE_ANYWHERE: [&str; 4] = ["boat-damaged", "boat-not-a-file", "boat-version", "boat-replaced-key"];
 const LONGEST: Duration = Duration::from_secs(6 * 3600);
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
@@ -38,7 +37,7 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
     let api = Api::of(data)?;
     let console = api.get("console").context("boat files are written and read at a kiosk or a gateway")?;
     let own = folder.join(console["address"].as_str().unwrap_or_default()).with_extension(EXTENSION);
-    keep_if_forgotten(&own, data).with_context(|| format!("cannot check {}", own.display()))?;
+    recover_own(&api, &own).with_context(|| format!("cannot check {}", own.display()))?;
     let mut files = files_in(folder).with_context(|| format!("cannot read the folder {}", folder.display()))?;
     files.retain(|path| *path != own);
 
@@ -53,46 +52,48 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
     for path in postponed {
         refused += report(path, read(&api, path));
     }
-    let size = write(&api, &own, readers).with_context(|| format!("nothing was written to {}", own.display()))?;
-    // Without this line the file is only kept a second time.
-    _ = note_written(&own, data);
+    let (size, lacks_list) = write(&api, &own, readers).with_context(|| format!("nothing was written to {}", own.display()))?;
     println!("Wrote {}, of {size} bytes.", own.display());
+    ensure!(!lacks_list, "it has the payments, and no households, since this kiosk's books are damaged");
     ensure!(refused == 0, "{refused} of the {} files in {} could not be read whole", files.len(), folder.display());
     Ok(())
 }
 
-/// Renames the node's earlier file unless this data folder wrote it. After an old or empty disk, that file may be the only copy
-/// of households and payments. Under its new name it is read like any other, here and in town.
-fn keep_if_forgotten(own: &Path, data: &Path) -> Result<()> {
+/// Reads the node's earlier file back, since after a lost or damaged disk it may be the only copy of payments and households.
+/// It is renamed unless the node then has all of it. Under its new name it is read like any other, here and in town.
+fn recover_own(api: &Api, own: &Path) -> Result<()> {
     if !own.is_file() {
         return Ok(());
     }
-    let (hash, written) = (hash_of(own)?, fs::read_to_string(data.join(WRITTEN)).unwrap_or_default());
-    if !written.lines().any(|line| line == hash) {
-        let kept = own.with_extension(format!("{}.{EXTENSION}", &hash[..16]));
-        fs::rename(own, &kept)?;
-        println!(
-            "Kept {}: it may have what this node has lost. Delete it once the agency has read it.",
-            kept.display()
-        );
+    match read(api, own) {
+        Ok(news) if news["has_lost_records"] == false => {}
+        Err(error) if code(&error).is_some_and(|code| UNREADABLE_ANYWHERE.contains(&code)) => {
+            let kept = rename(own, "unreadable")?;
+            println!("Moved this node's earlier file to {}, since no node can read it: {error:#}", kept.display());
+        }
+        _ => {
+            let kept = rename(own, EXTENSION)?;
+            println!(
+                "Kept {}: it may have what this node has lost. Delete it once the agency has read it.",
+                kept.display()
+            );
+        }
     }
     Ok(())
 }
 
-fn note_written(own: &Path, data: &Path) -> Result<()> {
-    let mut written = File::options().create(true).append(true).open(data.join(WRITTEN))?;
-    Ok(writeln!(written, "{}", hash_of(own)?)?)
-}
-
-fn hash_of(path: &Path) -> Result<String> {
-    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
+fn rename(own: &Path, extension: &str) -> Result<PathBuf> {
+    let hash = blake3::Hasher::new().update_reader(File::open(own)?)?.finalize().to_hex();
+    let kept = own.with_extension(format!("{}.{extension}", &hash[..16]));
+    fs::rename(own, &kept)?;
+    Ok(kept)
 }
 
 fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     // A Mac leaves a hidden file with the same extension beside each that it copies.
     let is_hidden = |path: &Path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-    paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION) && path.is_file() && !is_hidden(path));
+    paths.retain(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(EXTENSION)) && path.is_file() && !is_hidden(path));
     paths.sort();
     Ok(paths)
 }
@@ -140,18 +141,19 @@ fn report(path: &Path, outcome: Result<Value>) -> usize {
     0
 }
 
-/// The earlier file stays until this one is whole, and on the stick. Returns its size.
-fn write(api: &Api, path: &Path, readers: &[Address]) -> Result<u64> {
+/// The earlier file stays until this one is whole, and on the stick. Returns its size, and whether it lacks the households.
+fn write(api: &Api, path: &Path, readers: &[Address]) -> Result<(u64, bool)> {
     let folder = path.parent().context("a file is in a folder")?;
     let mut draft = tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(folder)?;
     let order = json!({ "readers": Vec::from_iter(readers.iter().map(Address::to_string)) });
     let request = api.request(Method::POST, "boat/write").timeout(LONGEST).json(&order);
     let mut answer = with_progress(api, "packing this node's file", || api.open(request))?;
+    let lacks_list = answer.headers().get("kestrel-list-left-out").is_some_and(|value| value == "true");
     let size = spinner::copy("copying it", &mut answer, &mut draft)?;
     draft.as_file().sync_all()?;
     draft.persist(path)?;
     File::open(folder)?.sync_all()?;
-    Ok(size)
+    Ok((size, lacks_list))
 }
 
 /// Shows on a terminal how far the node has got, until `call` returns.

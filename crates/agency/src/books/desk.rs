@@ -18,6 +18,8 @@ use super::{Books, Details, Erasure, Error, Result, likeness};
 
 const MAGIC: &[u8] = b"kestrel households 1\n";
 const RECORD: &str = "household";
+/// The setting that lists the records which erasures have replaced.
+const REPLACED: &str = "replaced";
 const LATEST: usize = 10;
 
 /// A household, as a kiosk has recorded it.
@@ -131,6 +133,32 @@ impl Books {
         Ok(sealing::signed_file(network, &kiosk.key, MAGIC, &list))
     }
 
+    /// Whether this node's own earlier list, or the agency's own order, has anything that these books have lost.
+    pub fn lacks_part_of(&self, network: &Network, file: &[u8]) -> Result<bool> {
+        if Self::is_erasure_order(file) {
+            return self.lacks_erasure_of(network, file);
+        }
+        let list: SignedList = sealing::read_signed_file(network, MAGIC, file, |list: &SignedList| list.kiosk.key)?;
+        let mut known = self.replaced_records()?;
+        known.extend(self.sealed_records(0)?.iter().map(|(_, sealed)| record_name(sealed)));
+        Ok(list.records.iter().any(|sealed| !known.contains(&record_name(sealed))))
+    }
+
+    /// The names of the records that a tombstone has replaced.
+    fn replaced_records(&self) -> Result<BTreeSet<String>> {
+        let names = self.setting(REPLACED)?.unwrap_or_default();
+        Ok(names.split_whitespace().map(str::to_owned).collect())
+    }
+
+    /// Call this before a tombstone replaces an account's record, so that the record does not later count as lost.
+    pub(super) fn note_replaced_record(&self, account: &Address) -> Result<()> {
+        let query = "SELECT CAST(sealed AS BLOB) FROM enrolments WHERE address = ? AND sealed IS NOT NULL";
+        let sealed = self.db.query_row(query, [account.to_string()], |row| row.get::<_, Vec<u8>>(0)).optional()?;
+        let Some(sealed) = sealed else { return Ok(()) };
+        let names = self.setting(REPLACED)?.unwrap_or_default();
+        self.set(REPLACED, &format!("{names} {}", record_name(&sealed)))
+    }
+
     /// Those with a higher id than this, in order, each with its id.
     pub(super) fn sealed_records(&self, after: u64) -> Result<Vec<(u64, Vec<u8>)>> {
         let read = |source: &str| {
@@ -138,7 +166,10 @@ impl Books {
                 format!("SELECT id, CAST(sealed AS BLOB) FROM enrolments {source} WHERE sealed IS NOT NULL AND id > ?");
             self.list(&query, [after], |row| <(u64, Vec<u8>)>::try_from(row))
         };
-        let (mut rows, mut copies) = (read("NOT INDEXED")?, read("INDEXED BY copy_of_enrolments").unwrap_or_default());
+        let (mut rows, mut copies) = match (read("NOT INDEXED"), read("INDEXED BY copy_of_enrolments")) {
+            (Err(Error::Damaged), Ok(copies)) => (copies, Vec::new()),
+            (rows, copies) => (rows?, copies.unwrap_or_default()),
+        };
         // If a record's two copies differ, only the agency's key can tell which is sound.
         let listed = BTreeSet::from_iter(rows.iter().map(|(_, sealed)| sealed));
         copies.retain(|(_, sealed)| !listed.contains(sealed));
@@ -186,6 +217,11 @@ impl KioskList {
     pub fn open(network: &Network, agency: &SecretKey, file: &[u8]) -> Result<Self> {
         sealing::read_signed_file(network, MAGIC, file, |list: &SignedList| list.kiosk.key)?.open(network, agency)
     }
+}
+
+/// A record is encrypted with a key of its own, so this says nothing of its details.
+fn record_name(sealed: &[u8]) -> String {
+    blake3::hash(sealed).to_hex()[..16].to_owned()
 }
 
 /// A thief of the kiosk's key can test whether a number was enrolled there, and learns no more.

@@ -121,13 +121,25 @@ impl Books {
         file.starts_with(ORDER)
     }
 
+    /// At the agency, whether an earlier order of its own erases an account that these books do not.
+    pub(super) fn lacks_erasure_of(&self, network: &Network, order: &[u8]) -> Result<bool> {
+        let order: Vec<Replacement> = sealing::read_signed_file(network, ORDER, order, |_| *network.agency())?;
+        for line in order {
+            if !self.is_erased(&line.account.to_string())? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// At a kiosk, carries out its part of an order, and returns how many records that is. Each tombstone goes to the end of the list,
     /// so that the agency sees it. The file has traces of the records until [`Books::wipe`].
     pub fn obey_erasure_order(&mut self, network: &Network, kiosk: &Address, order: &[u8], time: u64) -> Result<usize> {
         let mut order: Vec<Replacement> = sealing::read_signed_file(network, ORDER, order, |_| *network.agency())?;
         order.retain(|line| line.kiosk == *kiosk);
-        let db = self.db.transaction()?;
+        let db = self.db.unchecked_transaction()?;
         for Replacement { account, sealed_tombstone, .. } in &order {
+            self.note_replaced_record(account)?;
             db.execute(
                 "INSERT INTO enrolments (address, time, sealed) VALUES (?1, ?2, ?3)
                  ON CONFLICT DO UPDATE SET id = (SELECT max(id) + 1 FROM enrolments), identity_hash = NULL, sealed = ?3",

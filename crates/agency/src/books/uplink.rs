@@ -3,6 +3,8 @@
 //! Invariant: reading a list in pages leaves the register as reading it whole does, so a page may be lost or repeated. The agency says
 //! where it has got to. A kiosk that does not have that very record, as after an old disk, starts again from its first.
 
+use std::collections::BTreeSet;
+
 use kestrel_lattice::{Address, Network, SecretKey};
 use kestrel_wallet::Identity;
 use rusqlite::{OptionalExtension, params};
@@ -163,16 +165,19 @@ impl Books {
 
     /// At a kiosk, the page for a query. The records up to its cursor count as sent.
     pub fn page(&self, query: &KioskQuery) -> Result<Page> {
-        let at_cursor = "SELECT CAST(sealed AS BLOB) FROM enrolments WHERE id = ? AND sealed IS NOT NULL";
-        let record = self.db.query_row(at_cursor, [query.after.id], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-        let has_record = record.is_some_and(|record| blake3::hash(&record) == query.after.hash);
-        let start = if has_record { query.after } else { Cursor::default() };
+        let mut records = self.sealed_records(query.after.id.saturating_sub(1))?;
+        let mut start = query.after;
+        if !records.first().is_some_and(|(id, record)| *id == start.id && blake3::hash(record) == start.hash) {
+            (start, records) = (Cursor::default(), self.sealed_records(0)?);
+        }
+        records.retain(|(id, _)| *id > start.id);
+        let ids = BTreeSet::from_iter(records.iter().map(|(id, _)| *id));
         if start.id > self.setting("sent")?.and_then(|sent| sent.parse().ok()).unwrap_or(0) {
             self.set("sent", &start.id.to_string())?;
         }
         let (mut page, mut bytes) = (Page { start, end: start, ..Page::default() }, 0);
         if query.wants_page {
-            for (id, record) in self.sealed_records(start.id)? {
+            for (id, record) in records {
                 // A record whose two copies differ comes twice, and the table's own is the first.
                 if id != page.end.id {
                     if bytes >= PAGE_BYTES {
@@ -184,8 +189,7 @@ impl Books {
                 page.records.push(record);
             }
         }
-        let later = "SELECT count(*) FROM enrolments WHERE id > ? AND sealed IS NOT NULL";
-        page.left = self.db.query_row(later, [page.end.id], |row| row.get(0))?;
+        page.left = ids.iter().filter(|id| **id > page.end.id).count() as u64;
         Ok(page)
     }
 

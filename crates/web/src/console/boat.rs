@@ -93,6 +93,8 @@ pub(super) struct BoatNews {
     list_left_out: bool,
     /// On a kiosk, how many of its records the agency has had erased.
     erased: usize,
+    /// Whether this node wrote it, and its books have since lost records or erasures that it has. It may be their only copy.
+    has_lost_records: bool,
 }
 
 impl Boat {
@@ -164,7 +166,7 @@ pub(super) async fn status(State(console): State<Arc<Console>>) -> Result<Json<B
 /// Write a boat file
 ///
 /// It has all that is not settled here, all that its readers lacked when they wrote their last files, and a kiosk's list of households
-/// or the agency's erasures.
+/// or the agency's erasures. If a kiosk's books are too damaged for that list, the header `Kestrel-List-Left-Out` is `true`.
 #[utoipa::path(post, path = "/v1/boat/write", operation_id = "write_boat_file", responses(
     (status = 200, description = "For `POST /v1/boat/read` on another node", body = Vec<u8>, content_type = "application/octet-stream"),
     (status = 403, description = "This is the ledger"),
@@ -177,12 +179,17 @@ pub(super) async fn write(
     Json(order): Json<BoatOrder>,
 ) -> Result<impl IntoResponse, Problem> {
     let readers = positions(&console, &order.readers).await?;
-    let mut list = None;
+    let (mut list, mut lacks_list) = (None, false);
+    // Damaged books must not keep payments from a valley, or from town.
     if console.role == Role::Registrar {
         let kiosk = console.handle.with(|device| device.identity().clone()).await?;
-        list = Some(console.office.books(move |books, office| books.kiosk_list(&office.network, &kiosk, now())).await?);
+        match console.office.books(move |books, office| books.kiosk_list(&office.network, &kiosk, now())).await {
+            Ok(whole) => list = Some(whole),
+            Err(_) if console.office.is_damaged().await? => lacks_list = true,
+            Err(problem) => return Err(problem),
+        }
     } else if console.role == Role::Agency {
-        // Damaged books must not keep payments from a valley. The next file has the order again.
+        // The next file has the order again.
         let office = console.office.clone();
         let order =
             move || office.if_readable(|books| books.erasure_order(&office.network, &office.identity.key, None));
@@ -195,7 +202,7 @@ pub(super) async fn write(
         })
     });
     let (size, file) = written.await??;
-    Ok((BYTES, [(header::CONTENT_LENGTH, size)], stream_file(file)))
+    Ok((BYTES, [(header::CONTENT_LENGTH, size)], [("kestrel-list-left-out", lacks_list.to_string())], stream_file(file)))
 }
 
 /// A kiosk that has read another valley's file must not send that valley's whole backlog to town. So only the agency answers unasked.
@@ -244,13 +251,19 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
     });
     let (writer, boat::Summary { blocks, checkpoints, has_more, households: list }) = read.await??;
     let (mut has_list, mut households, mut list_left_out, mut erased) = (false, None, false, 0);
+    let mut has_lost_records = false;
     match list {
+        Some(list) if writer == own => {
+            let office = console.office.clone();
+            let lacks = move || office.if_readable(|books| books.lacks_part_of(&office.network, &list));
+            has_lost_records = aside(lacks).await?.unwrap_or(true);
+        }
         Some(order) if Books::is_erasure_order(&order) && console.role == Role::Registrar => {
             let obeyed = aside(move || console.office.obey_erasure_order(&order));
             erased = obeyed.await?.map_err(super::books::problem)?;
         }
         Some(list) if !Books::is_erasure_order(&list) => {
-            has_list = writer != own;
+            has_list = true;
             if console.role == Role::Agency {
                 if becomes_up_to_date(&console).await? {
                     households = Some(households::import(State(console), list.into()).await?.0);
@@ -262,7 +275,7 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         _ => {}
     }
     let writer = writer.to_string();
-    Ok(Json(BoatNews { writer, blocks, checkpoints, has_more, has_list, households, list_left_out, erased }))
+    Ok(Json(BoatNews { writer, blocks, checkpoints, has_more, has_list, households, list_left_out, erased, has_lost_records }))
 }
 
 async fn becomes_up_to_date(console: &Console) -> Result<bool, Problem> {
