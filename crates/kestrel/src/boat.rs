@@ -52,7 +52,8 @@ pub fn run(Args { folder, data, readers }: &Args) -> Result<()> {
     for path in postponed {
         refused += report(path, read(&api, path));
     }
-    let (size, lacks_list) = write(&api, &own, readers).with_context(|| format!("nothing was written to {}", own.display()))?;
+    let (size, lacks_list) =
+        write(&api, &own, readers).with_context(|| format!("nothing was written to {}", own.display()))?;
     println!("Wrote {}, of {size} bytes.", own.display());
     ensure!(!lacks_list, "it has the payments, and no households, since this kiosk's books are damaged");
     ensure!(refused == 0, "{refused} of the {} files in {} could not be read whole", files.len(), folder.display());
@@ -93,7 +94,9 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     // A Mac leaves a hidden file with the same extension beside each that it copies.
     let is_hidden = |path: &Path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-    paths.retain(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(EXTENSION)) && path.is_file() && !is_hidden(path));
+    paths.retain(|path| {
+        path.extension().is_some_and(|it| it.eq_ignore_ascii_case(EXTENSION)) && path.is_file() && !is_hidden(path)
+    });
     paths.sort();
     Ok(paths)
 }

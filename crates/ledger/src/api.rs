@@ -32,6 +32,8 @@ struct Overview {
     state: &'static str,
     /// The gateways that it must hear before it signs.
     awaited_gateways: Vec<String>,
+    /// Whether its database began empty, and it waits for any certified gateway that holds a checkpoint.
+    awaits_any_gateway: bool,
     /// Those of them that have answered, each with the number of a checkpoint or state root that the ledger lacks.
     later_numbers: BTreeMap<String, u64>,
     /// Its notaries. With none, its gateways are its witnesses.
@@ -114,6 +116,7 @@ async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
         Overview {
             state: settlement.state().name(),
             awaited_gateways: awaited.iter().map(ToString::to_string).collect(),
+            awaits_any_gateway: settlement.awaits_any_gateway(),
             later_numbers: awaited.iter().filter_map(|it| Some((it.to_string(), settlement.claim_of(it)?))).collect(),
             notaries: settlement.report().notaries.into_iter().map(NotaryView::from).collect(),
             restored: settlement.is_restored(),

@@ -138,6 +138,7 @@ impl Driver {
         self.handle.blocking_with(move |device| {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
+            settlement.hear_rosters(device.take_kept_rosters());
             settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
             settlement.hear_write_off(device.known_write_off());
             settlement.set_storage_full(device.is_storage_full());
@@ -193,6 +194,12 @@ fn witness_warning(report: &SettlementReport) -> Option<String> {
         ))
     } else if !report.is_caught_up {
         None
+    } else if report.awaits_any_gateway {
+        Some(
+            "signing nothing until a certified gateway that holds a checkpoint has been heard, since this database began \
+             empty. If none is left, or the network is new, run `kestrel settlement overrule`"
+                .into(),
+        )
     } else if report.awaits_notaries() && absent.is_empty() {
         Some("signing nothing until the notaries say how far the ledger had got: see `kestrel settlement show`".into())
     } else if report.awaits_notaries() {

@@ -40,7 +40,7 @@ mod write_off;
 
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
-    back_up_range, create, gateways, has_notaries, open, restore, restore_folder, restore_postgres,
+    back_up_range, create, create_replacement, gateways, has_notaries, open, restore, restore_folder, restore_postgres,
 };
 pub use decisions::InheritedDecisions;
 pub use driver::run;

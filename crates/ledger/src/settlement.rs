@@ -2,7 +2,7 @@
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
-use kestrel_node::{GatewayAnswer, SettlementReport, WaitingPayer};
+use kestrel_node::{EncodedRoster, GatewayAnswer, SettlementReport, WaitingPayer};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,7 +103,7 @@ impl Settlement {
             is_storage_full: false,
             is_feed_congested: false,
             has_commit_failed: false,
-            witnesses: Witnesses::new(notaries, now),
+            witnesses: Witnesses::new(notaries, network.agency().address(), now),
             proposed: None,
             deadline: Deadline::new(&settings),
             closings: Closings::new(&settings),
@@ -146,6 +146,7 @@ impl Settlement {
         SettlementReport {
             state: self.state(),
             awaited_gateways: self.awaited_gateways(),
+            awaits_any_gateway: self.awaits_any_gateway(),
             is_listening: self.witnesses.is_listening() && self.witnesses.include_gateways(),
             notaries: self.witnesses.notary_reports(self.tip.unwrap_or_default().number),
             roster: self.witnesses.notaries.encoded_roster().map(Arc::new),
@@ -165,6 +166,11 @@ impl Settlement {
     /// The gateways that it has yet to hear before it signs.
     pub fn awaited_gateways(&self) -> Vec<Address> {
         self.witnesses.awaited_gateways(&self.notes, self.tip.unwrap_or_default().number)
+    }
+
+    /// See [`SettlementReport::awaits_any_gateway`].
+    pub fn awaits_any_gateway(&self) -> bool {
+        self.witnesses.awaits_any_gateway(&self.notes)
     }
 
     /// The highest number that a gateway has said it holds, since the ledger began to listen.
@@ -195,6 +201,13 @@ impl Settlement {
     /// Takes the gateways that are linked, and their answers. Call it before [`Settlement::prepare`].
     pub fn hear(&mut self, gateways: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) {
         self.linked = gateways.into_iter().collect();
+    }
+
+    /// Takes the rosters that gateways have kept. It signs no more until it has accounted for each.
+    pub fn hear_rosters(&mut self, rosters: impl IntoIterator<Item = EncodedRoster>) {
+        for roster in rosters {
+            self.notaries().hear_of_roster(&roster);
+        }
     }
 
     /// Takes orders that the agency has signed, and the time of day in minutes since 1970, by which their quota goes.
@@ -635,6 +648,9 @@ impl Settlement {
         notaries.recover();
         if let Some(serial) = notaries.established_roster() {
             self.notes.raise(Note::Notaries, serial);
+        }
+        if let Some(serial) = notaries.last_heard_predecessor() {
+            self.notes.raise(Note::EarliestRoster, serial + 1);
         }
     }
 

@@ -8,6 +8,9 @@
 //! | four notaries | three | three |
 //! | the gateways, until the first roster has taken over from them | none in advance, since each stores a checkpoint before it passes that on | all |
 //!
+//! A database that began empty lists no gateway, and silence proves nothing. So it first needs a certified gateway that holds a
+//! checkpoint, which names the others and the notaries that served. Only the agency can show that the network is new.
+//!
 //! From 6 s after a start, a listening ledger answers from what it holds. It signs the state root of its last checkpoint with the
 //! date of the root before, and none if it has lost them all. It tells no owner where her chain ends while it knows that it has gone
 //! back in time, or cannot reach its notaries. One that holds a later checkpoint itself cannot be overruled.
@@ -18,7 +21,7 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_node::{GatewayAnswer, NotaryReport};
 
-use crate::database::{Note, NoteCache, awaited_version, gateways, is_given_up};
+use crate::database::{BEGAN_EMPTY, Note, NoteCache, awaited_version, gateways, is_given_up};
 use crate::notary::Proposer;
 
 /// Another gateway's word raises the version of a gateway's note by at most this, so that a liar cannot use them up.
@@ -61,6 +64,7 @@ impl<W> WitnessSet<W> {
 /// Who the witnesses are, and whether the ledger still listens for them.
 pub(crate) struct Witnesses {
     pub notaries: Proposer,
+    agency: Address,
     started: Duration,
     listening: Option<Listening>,
 }
@@ -69,12 +73,19 @@ struct Listening {
     since: Duration,
     /// The highest number that each gateway has said it holds, since then.
     gateway_claims: BTreeMap<Address, u64>,
+    /// Whether a gateway has answered that knows the network's past, or that it has none.
+    has_heard_past: bool,
+}
+
+impl Listening {
+    fn since(since: Duration) -> Self {
+        Self { since, gateway_claims: BTreeMap::new(), has_heard_past: false }
+    }
 }
 
 impl Witnesses {
-    pub fn new(notaries: Proposer, now: Duration) -> Self {
-        let listening = Listening { since: now, gateway_claims: BTreeMap::new() };
-        Self { notaries, started: now, listening: Some(listening) }
+    pub fn new(notaries: Proposer, agency: Address, now: Duration) -> Self {
+        Self { notaries, agency, started: now, listening: Some(Listening::since(now)) }
     }
 
     pub fn is_listening(&self) -> bool {
@@ -83,7 +94,7 @@ impl Witnesses {
 
     /// Begins to listen afresh.
     pub fn listen(&mut self, now: Duration) {
-        self.listening = Some(Listening { since: now, gateway_claims: BTreeMap::new() });
+        self.listening = Some(Listening::since(now));
     }
 
     pub fn stop_listening(&mut self) {
@@ -100,7 +111,12 @@ impl Witnesses {
 
     /// Whether the ledger may go on from this tip.
     pub fn have_answered(&self, cache: &NoteCache, tip: u64) -> bool {
-        self.awaited_gateways(cache, tip).is_empty() && !self.awaits_notaries(tip)
+        self.awaited_gateways(cache, tip).is_empty() && !self.awaits_any_gateway(cache) && !self.awaits_notaries(tip)
+    }
+
+    pub fn awaits_any_gateway(&self, cache: &NoteCache) -> bool {
+        let began_empty = cache.notes.get(&Note::Restored) == Some(&BEGAN_EMPTY);
+        began_empty && self.include_gateways() && self.listening.as_ref().is_some_and(|it| !it.has_heard_past)
     }
 
     pub fn awaited_gateways(&self, cache: &NoteCache, tip: u64) -> Vec<Address> {
@@ -135,9 +151,10 @@ impl Witnesses {
         if earlier_claim.is_some() {
             return;
         }
-        if let Some(roster) = &answer.roster {
-            self.notaries.hear_of_roster(roster);
-        }
+        // Only the first answer counts, since a new kiosk soon has whatever checkpoints the ledger itself has found.
+        let knows_past = answer.is_certified && answer.highest > 0;
+        let is_new_network = gateway == self.agency && self.notaries.knows_every_roster();
+        listening.has_heard_past |= knows_past || is_new_network;
         // A gateway's word can add to those that are waited for, and only the operator's can take one away.
         for (other, version) in &answer.list {
             if !is_given_up(*version) {

@@ -7,6 +7,7 @@ mod deadline;
 mod golden;
 mod handover;
 mod listening;
+mod lost_database;
 mod notaries;
 mod rig;
 mod settlement;

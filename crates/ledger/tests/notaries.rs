@@ -30,7 +30,7 @@ fn empty_database() -> impl Database {
 /// A process with no log, that has these notaries and these rosters, and has been brought every block.
 fn start(economy: &Economy, notaries: Notaries, rosters: &[&Roster]) -> Process {
     let (fixture, mut earlier) = (&economy.fixture, Vec::from_iter(rosters.iter().copied().cloned()));
-    let rosters = Rosters { latest: earlier.pop().unwrap(), earlier, forgotten_before: None };
+    let rosters = Rosters { latest: earlier.pop().unwrap(), earlier, ..first_roster(fixture).into() };
     let settlement = Settlement::new(&fixture.network, fixture.ledger.clone(), rosters, SETTINGS, Duration::ZERO);
     let mut process = Process { settlement, notaries, ..Process::new(fixture) };
     economy.show(&mut process.lattice);
@@ -58,11 +58,7 @@ fn rot_second_entry(place: &Place) {
 /// Appoints these in the place of the first four, and brings all into reach. Returns both rosters.
 fn appoint(economy: &Economy, process: &mut Process, members: [u8; 4]) -> [Roster; 2] {
     let (old, new) = (first_roster(&economy.fixture), roster(&economy.fixture, 2, members));
-    process.settlement.notaries().appoint(Rosters {
-        latest: new.clone(),
-        earlier: vec![old.clone()],
-        forgotten_before: None,
-    });
+    process.settlement.notaries().appoint(Rosters { earlier: vec![old.clone()], ..new.clone().into() });
     process.notaries.reach_only(FIRST.into_iter().chain(members));
     [old, new]
 }
@@ -106,8 +102,8 @@ fn start_beside_a_lagging_gateway(notaries: Notaries, kept: EncodedRoster) -> Pr
     let mut other = Economy::new(1);
     other.grow(8);
     let mut process = start(&other, notaries, &[&roster(&other.fixture, 2, FRESH)]);
-    let answer = GatewayAnswer { roster: Some(kept), ..GatewayAnswer::default() };
-    process.settlement.hear([(other.fixture.address(3), Some(answer))]);
+    process.settlement.hear([(other.fixture.address(3), Some(GatewayAnswer::default()))]);
+    process.settlement.hear_rosters([kept]);
     process
 }
 
@@ -208,7 +204,7 @@ fn signs_after_two_changes(have_heard_all: bool) -> bool {
             run(ledger, &FIRST);
         }
         let latest = roster(&economy.fixture, serial, members);
-        ledger.settlement.notaries().appoint(Rosters { latest, earlier: vec![old.clone()], forgotten_before: None });
+        ledger.settlement.notaries().appoint(Rosters { earlier: vec![old.clone()], ..Roster::into(latest) });
     }
     let [first, second] = &mut ledgers;
     run(first, &[0, 1]);

@@ -219,6 +219,7 @@ forward! {
     fn questions_about_heads(&self) -> u64 = node();
     fn ask_whether_level(&mut self) -> Option<u64> = node();
     fn is_level_since(&self, question: u64) -> bool = node();
+    fn take_kept_rosters(&mut self) -> Vec<crate::EncodedRoster> = node();
     fn set_settlement(&mut self, report: impl Into<SettlementReport>) = node(cx);
 
     // node/full/stand_in

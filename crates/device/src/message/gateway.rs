@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, NodeCertificate};
 use kestrel_proof::Evidence;
 use kestrel_sync::gossip::{Answer, Name};
 use serde::{Deserialize, Serialize};
@@ -45,8 +45,8 @@ pub enum GatewayMessage {
         /// The gateway's copy of the list, if that was asked for.
         #[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")]
         list: Vec<(Address, u32)>,
-        /// With the list, the last roster that it was given.
-        roster: Option<EncodedRoster>,
+        /// With the list, its certificate, if it is a certified node.
+        certificate: Option<NodeCertificate>,
     },
     /// From the ledger: checkpoints up to this number may cross you on a circuit. Answer for it from now on.
     Record(u64),
@@ -68,6 +68,8 @@ pub enum GatewayMessage {
     Roster(EncodedRoster),
     /// From a gateway that is uploading a bundle: the gossip's `Runs`, which would otherwise wait behind the pieces.
     Runs(Vec<(Name, Answer)>),
+    /// From a gateway, unasked and once on each link: the last roster that it was given.
+    KeptRoster(Option<EncodedRoster>),
 }
 
 /// Why nothing can become final. The ledger tells its gateways, so that every console can say it.
@@ -75,7 +77,7 @@ pub enum GatewayMessage {
 pub enum Halt {
     /// This node has no link to the ledger.
     NoUplink,
-    /// The ledger has no notaries, and has yet to hear some gateway since it started.
+    /// The ledger's notaries are new, and it has yet to hear some gateway since it started.
     AwaitsGateways,
     /// Too few of the ledger's notaries answer.
     AwaitsNotaries,

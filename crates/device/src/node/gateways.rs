@@ -2,7 +2,9 @@
 //!
 //! A listening ledger asks each gateway for the highest number that it holds under the ledger's signature. An old disk
 //! also has an old list of gateways, so each gateway keeps a copy of that list, and gives it back with its first answer.
-//! So it does with the roster of notaries, which a ledger that has lost its database may not have been given.
+//!
+//! A ledger that has lost its database may not have been given the roster of the notaries that served it. So each gateway
+//! keeps that too, and shows it first on every link. The ledger replaces it only once it has accounted for that roster.
 //!
 //! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
 
@@ -20,6 +22,7 @@ use serde::de::DeserializeOwned;
 
 use crate::message::gateway::{EncodedRoster, GatewayList, GatewayMessage, MOST_GATEWAYS};
 use crate::node::any_role::AnyRole;
+use crate::node::full::Full;
 use crate::node::rivals::SentRivals;
 use crate::{Context, Halt, Node};
 
@@ -37,8 +40,8 @@ pub struct GatewayAnswer {
     pub highest: u64,
     /// Its copy of the ledger's list.
     pub list: GatewayList,
-    /// The last roster that the ledger has given it.
-    pub roster: Option<EncodedRoster>,
+    /// Whether it has shown a node's certificate from the agency.
+    pub is_certified: bool,
 }
 
 /// The state of that exchange on one link.
@@ -63,6 +66,8 @@ pub(crate) struct GatewayLink {
     question: Option<bool>,
     /// At both ends: the last [`GatewayMessage::Halt`].
     pub halt: Option<Halt>,
+    /// At both ends: whether the gateway has sent [`GatewayMessage::KeptRoster`].
+    has_shown_roster: bool,
     /// See [`crate::node::uplink::defer_statuses`].
     pub deferred_status: Option<session::Status>,
     pub was_calm: bool,
@@ -108,7 +113,8 @@ impl<D: Disk> Node<D> {
         let is_listening = self.settlement().is_some_and(|report| report.is_listening);
         let is_full = cx.storage_full;
         let neighbour = cx.neighbour(peer);
-        let (is_from_ledger, link) = (neighbour.key == *self.role.network().ledger(), &mut neighbour.gateway);
+        let (is_from_ledger, address) = (neighbour.key == *self.role.network().ledger(), neighbour.address);
+        let link = &mut neighbour.gateway;
         match message {
             GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
             GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(cx, entries.into_iter().collect()),
@@ -119,11 +125,17 @@ impl<D: Disk> Node<D> {
             GatewayMessage::Recorded(number) if number > link.recorded => {
                 (link.recorded, link.record_asked_at) = (number, None);
             }
-            GatewayMessage::Held { highest, list, roster } if is_listening => {
+            GatewayMessage::Held { highest, list, certificate } if is_listening => {
                 let answer = link.answer.get_or_insert_default();
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
-                answer.roster = roster.or(answer.roster.take());
+                answer.is_certified |= certificate.is_some_and(|it| it.is_signed_for(self.role.network(), &address));
+            }
+            GatewayMessage::KeptRoster(roster) if !link.has_shown_roster && !peer.is_circuit() => {
+                link.has_shown_roster = true;
+                if let (Some(full), Some(roster)) = (self.full_mut(), roster) {
+                    full.add_kept_roster(roster);
+                }
             }
             GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(cx, peer),
             GatewayMessage::Unanchored(chains) if !self.role.has_owner() => _ = self.role.admit(cx, peer, chains),
@@ -164,6 +176,7 @@ impl<D: Disk> Node<D> {
         let AnyRole::Full(full) = &self.role else { return };
         let Some(report) = full.settlement() else { return };
         let (halt, mut due) = (self.halt(cx), Vec::new());
+        let roster = full.roster_for_gateways();
         for (&peer, neighbour) in cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
             let link = &mut neighbour.gateway;
             if link.told != report.gateways {
@@ -171,7 +184,10 @@ impl<D: Disk> Node<D> {
                 due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
                 link.told.clone_from(&report.gateways);
             }
-            if let Some(roster) = report.roster.as_deref().filter(|roster| link.told_roster != Some(roster.serial)) {
+            if let Some(roster) = roster
+                && link.has_shown_roster
+                && link.told_roster != Some(roster.serial)
+            {
                 link.told_roster = Some(roster.serial);
                 due.push((peer, GatewayMessage::Roster(roster.clone())));
             }
@@ -194,9 +210,13 @@ impl<D: Disk> Node<D> {
         // The rest of a bundle may have later checkpoints.
         let may_answer = !self.is_admitting();
         let mut unsaved = GatewayList::new();
-        let (mut questions, mut rosters) = (Vec::new(), Vec::new());
+        let (mut new_links, mut questions, mut rosters) = (Vec::new(), Vec::new(), Vec::new());
         for (&peer, neighbour) in &mut cx.neighbours {
             let link = &mut neighbour.gateway;
+            if !link.has_shown_roster && !peer.is_circuit() && neighbour.key == *self.role.network().ledger() {
+                link.has_shown_roster = true;
+                new_links.push(peer);
+            }
             if !cx.storage_full {
                 merge(&mut unsaved, std::mem::take(&mut link.unsaved));
                 rosters.extend(link.unsaved_roster.take());
@@ -204,6 +224,10 @@ impl<D: Disk> Node<D> {
             if may_answer && let Some(with_list) = link.question.take() {
                 questions.push((peer, with_list));
             }
+        }
+        for peer in new_links {
+            let kept = self.read_for_ledger(cx, ROSTER_FILE);
+            cx.send(peer, GatewayMessage::KeptRoster(kept));
         }
         for roster in rosters {
             self.keep_roster(cx, &roster);
@@ -216,8 +240,8 @@ impl<D: Disk> Node<D> {
         let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed(cx)) };
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
-            let roster = if with_list { self.read_for_ledger(cx, ROSTER_FILE) } else { None };
-            cx.send(peer, GatewayMessage::Held { highest, list, roster });
+            let certificate = if with_list { self.full().and_then(Full::certificate) } else { None };
+            cx.send(peer, GatewayMessage::Held { highest, list, certificate });
         }
     }
 

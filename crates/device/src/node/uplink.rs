@@ -46,7 +46,7 @@ impl Halt {
             _ if is_storage_full => Some(Self::DiskFull),
             _ if !report.is_caught_up => None,
             _ if report.awaits_notaries() => Some(Self::AwaitsNotaries),
-            _ if !report.awaited_gateways.is_empty() => Some(Self::AwaitsGateways),
+            _ if report.awaits_gateways() => Some(Self::AwaitsGateways),
             _ => None,
         }
     }

@@ -39,7 +39,36 @@ fn a_gateway_keeps_the_latest_roster_across_a_restart() {
         }
         let disk = mesh.disk(GATEWAY).clone();
         mesh.start_from(GATEWAY, disk);
-        assert_eq!(answer_of(&mut mesh, GATEWAY).roster, Some(roster(3)));
+        mesh[LEDGER].take_kept_rosters();
+        answer_of(&mut mesh, GATEWAY);
+        assert_eq!(mesh[LEDGER].take_kept_rosters(), [roster(3)]);
+    }
+}
+
+#[test]
+fn a_gateway_shows_its_roster_to_a_ledger_that_signs_and_keeps_it_until_the_settlement_has_seen_it() {
+    for kinds in ["LG", "Ll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        let roster = |serial| EncodedRoster { serial, bytes: vec![serial as u8; 300] };
+        let link_to_ledger_with = |mesh: &mut Mesh, serial| {
+            mesh.cut_off(LEDGER);
+            let report = SettlementReport { roster: Some(roster(serial).into()), ..SettlementState::Signing.into() };
+            mesh[LEDGER].set_settlement(report);
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(2);
+        };
+        for serial in [1, 2, 2] {
+            link_to_ledger_with(&mut mesh, serial);
+        }
+        assert_eq!(mesh[LEDGER].take_kept_rosters(), [roster(1), roster(1)], "{kinds}");
+    }
+}
+
+#[test]
+fn only_a_certified_gateway_answers_as_one() {
+    for (kinds, is_certified) in [("LG", true), ("LF", false), ("Ll", false)] {
+        assert_eq!(answer_of(&mut Mesh::new(kinds), GATEWAY).is_certified, is_certified, "{kinds}");
     }
 }
 

@@ -212,8 +212,8 @@ fn open_database(url: &str, replication: Replication, network: &Network) -> Resu
 pub fn create(network: &Path, place: &Place) -> Result<()> {
     let network = files::read_network(network)?;
     let created = match (&place.database, &place.data) {
-        (Some(url), None) => Postgres::create(url, &network),
-        (None, Some(dir)) => kestrel_ledger::create(dir, &network),
+        (Some(url), None) => Postgres::create_replacement(url, &network),
+        (None, Some(dir)) => kestrel_ledger::create_replacement(dir, &network),
         _ => bail!("a ledger is in one place: give either --data or --database"),
     };
     Ok(created?)

@@ -93,6 +93,10 @@ fn show(overview: &Value) {
     if list(&overview["awaited_gateways"]).next().is_some() {
         println!("If these hold nothing that the ledger lacks, `kestrel settlement overrule` gives them up.");
     }
+    if overview["awaits_any_gateway"] == true {
+        println!("Its database began empty, so it waits for a certified gateway that holds a checkpoint.");
+        println!("If none is left, or the network is new, `kestrel settlement overrule` ends that wait.");
+    }
     show_notaries(&overview["notaries"]);
     let deadline = &overview["deadline_seconds"];
     let of_deadline = if deadline.is_null() { String::new() } else { format!(" of {}", time(deadline)) };

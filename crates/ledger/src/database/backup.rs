@@ -176,7 +176,7 @@ fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, 
     }
     // The agency may have corrected an order since the backup. Its node gives the latest again.
     notes.retain(|note, _| !matches!(note, Note::Closing(..)));
-    notes.insert(Note::Restored, 0);
+    notes.entry(Note::Restored).or_default();
     if super::has_notaries(&notes) {
         return Ok(notes);
     }

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use kestrel_lattice::Network;
 
 use super::notes::rewrite;
-use super::{Database, DatabaseError, Mirrored, Notes, Sqlite};
+use super::{BEGAN_EMPTY, Database, DatabaseError, Mirrored, Note, Notes, Sqlite};
 
 const FILE: &str = "ledger.sqlite";
 const FIRST_FORMAT_FILE: &str = "books.sqlite";
@@ -17,6 +17,11 @@ const FIRST_FORMAT_FILE: &str = "books.sqlite";
 /// again.
 pub fn create(dir: &Path, network: &Network) -> Result<(), DatabaseError> {
     create_copy(dir, network, &Notes::new()).map(drop)
+}
+
+/// Makes an empty ledger in a folder, for a network that may have had one.
+pub fn create_replacement(dir: &Path, network: &Network) -> Result<(), DatabaseError> {
+    create_copy(dir, network, &[(Note::Restored, BEGAN_EMPTY)].into()).map(drop)
 }
 
 /// Opens the ledger in a folder in order to run it.

@@ -10,10 +10,10 @@ mod sqlite;
 mod tls;
 
 pub use backup::{back_up, back_up_range, restore, restore_folder, restore_postgres};
-pub use folder::{create, open};
+pub use folder::{create, create_replacement, open};
 use kestrel_lattice::{Address, BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
 pub use mirrored::Mirrored;
-pub use notes::{Note, NoteChanges, Notes, gateways, has_notaries};
+pub use notes::{BEGAN_EMPTY, Note, NoteChanges, Notes, gateways, has_notaries};
 pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
 pub use postgres::{Postgres, Replication};
 use serde::{Deserialize, Serialize};

@@ -10,11 +10,13 @@ use super::DatabaseError;
 /// The key of a note. Its value is 0 unless said here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Note {
-    /// The database has gone back in time, and the ledger has not heard all its gateways since.
+    /// The database has gone back in time, and the ledger has not heard all its gateways since. The value is
+    /// [`BEGAN_EMPTY`] if it may have replaced a lost one, and so lists none of them.
     Restored,
     /// Notaries have taken over from the gateways as witnesses. The value is their roster's serial number.
     Notaries,
-    /// This ledger key has replaced another, and no roster with a lower serial number than the value serves it.
+    /// No roster with a lower serial number than the value has an entry that the database lacks. Those served an earlier
+    /// ledger key, or have been heard since a later one took over.
     EarliestRoster,
     /// This key has linked to the ledger, so it may hold checkpoints. The value is its version in the [`GatewayList`].
     Gateway(Address),
@@ -29,6 +31,9 @@ pub enum Note {
     /// Likewise: the agency has ordered this account closed, and that is not done yet.
     Closing(Address, ClosingOrder),
 }
+
+/// See [`Note::Restored`].
+pub const BEGAN_EMPTY: u64 = 1;
 
 /// All the notes in a database.
 pub type Notes = BTreeMap<Note, u64>;

@@ -53,6 +53,11 @@ impl Postgres {
         Self::create_with(url, network, &Notes::new())
     }
 
+    /// The same, for a network that may have had a ledger.
+    pub fn create_replacement(url: &str, network: &Network) -> Result<(), DatabaseError> {
+        Self::create_with(url, network, &[(Note::Restored, super::BEGAN_EMPTY)].into())
+    }
+
     /// The same, with notes that it is never without.
     pub(super) fn create_with(url: &str, network: &Network, notes: &Notes) -> Result<(), DatabaseError> {
         Session::new(url)?.run(ANSWER_WITHIN, async |primary| {

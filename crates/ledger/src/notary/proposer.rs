@@ -26,11 +26,8 @@ pub struct Proposer {
     interval: Duration,
     started: Duration,
     now: Duration,
-    /// The latest roster that the operator has supplied. The notaries say which is in force.
-    appointed: Roster,
-    /// Those that the agency appointed before it.
-    earlier: Vec<Roster>,
-    forgotten_before: Option<u64>,
+    /// The rosters that the operator has supplied. The notaries say which is in force.
+    file: Rosters,
     /// Those that a gateway says have served this ledger key. The operator's file may have been written after they were lost.
     remembered: Vec<Roster>,
     progress: Option<Signed<Progress>>,
@@ -86,8 +83,7 @@ impl Proposer {
 
     /// Takes a roster that the agency has signed. A later one than is in force takes over once its new members answer.
     pub fn appoint(&mut self, rosters: Rosters) {
-        (self.appointed, self.earlier) = (rosters.latest, rosters.earlier);
-        self.forgotten_before = rosters.forgotten_before;
+        self.file = rosters;
         self.review_contacts();
     }
 
@@ -149,6 +145,10 @@ impl Proposer {
         if let Some(progress) = progress {
             self.has_news |= progress.tip.number > self.released();
             self.learn(&progress.configuration, progress.tip);
+            // A predecessor may have been replaced in its turn, by a roster that is unknown too.
+            if self.predecessors().iter().any(|roster| roster.contains(member)) {
+                self.remember(&progress.configuration.roster);
+            }
         }
         if let (Attempt::Recovering(vote), Some(entry)) = (&self.attempt, recovered)
             && entry.tip(&self.network).hash == vote.hash
@@ -170,9 +170,7 @@ impl Proposer {
             started: now,
             now,
             contacts: rosters.all().flat_map(Roster::members).map(|it| (it.clone(), Contact::default())).collect(),
-            appointed: rosters.latest,
-            earlier: rosters.earlier,
-            forgotten_before: rosters.forgotten_before,
+            file: rosters,
             remembered: Vec::new(),
             progress: None,
             retiring: Vec::new(),
@@ -196,7 +194,10 @@ impl Proposer {
             self.attempt = Attempt::Idle;
             self.chosen.clear();
         }
-        self.ledger = Some(view);
+        let known_earliest = self.ledger.replace(view).and_then(|known| known.earliest_roster);
+        if known_earliest != view.earliest_roster && self.configuration().is_some() {
+            self.review_contacts();
+        }
         if let Some(configuration) = self.configuration().cloned() {
             self.learn(&configuration, view.tip);
         }
@@ -301,31 +302,44 @@ impl Proposer {
         if configuration.outgoing.is_none() { Some(configuration.roster.serial()) } else { None }
     }
 
-    /// That roster, for the gateways to keep.
+    /// That roster, for the gateways to keep. Until an earlier one has been heard, they must keep that.
     pub(crate) fn encoded_roster(&self) -> Option<EncodedRoster> {
+        if !self.predecessors().is_empty() {
+            return None;
+        }
         self.established_roster().and(self.configuration()).map(|configuration| configuration.roster.encode())
     }
 
-    /// Takes the roster that a gateway has kept. No other begins to serve until a quorum of that one has answered.
+    /// Takes the roster that a gateway has kept. Nothing is signed until a quorum of one that is unknown has answered.
     pub(crate) fn hear_of_roster(&mut self, encoded: &EncodedRoster) {
-        if let Some(roster) = Roster::decode(&self.network, encoded)
-            && !self.remembered.contains(&roster)
-        {
-            self.remembered.push(roster);
-            self.review_contacts();
+        if let Some(roster) = Roster::decode(&self.network, encoded) {
+            self.remember(&roster);
         }
+    }
+
+    /// The serial number of the last such roster, once the database has all that they have stored.
+    pub(crate) fn last_heard_predecessor(&self) -> Option<u64> {
+        if self.established_roster().is_none() || !self.is_at_tip() || !self.unheard_predecessors().is_empty() {
+            return None;
+        }
+        self.predecessors().into_iter().map(Roster::serial).max()
+    }
+
+    /// Whether the operator's file names every roster that the network has had.
+    pub(crate) fn knows_every_roster(&self) -> bool {
+        self.file.is_complete
     }
 
     /// Whether a later roster than the operator's is in force, so that the operator's changes nothing.
     pub(crate) fn has_outdated_file(&self) -> bool {
         let earliest = self.ledger.and_then(|ledger| ledger.earliest_roster);
-        self.established_roster().max(earliest) > Some(self.appointed.serial())
+        self.established_roster().max(earliest) > Some(self.file.latest.serial())
     }
 
     /// The notaries that are away or hold a later number than `tip`, unless enough others have answered.
     pub(crate) fn awaited(&self, tip: u64) -> BTreeSet<&Member> {
         let Some(configuration) = self.configuration() else {
-            return self.appointed.members().chain(self.unheard_predecessors()).collect();
+            return self.file.latest.members().chain(self.unheard_predecessors()).collect();
         };
         let highest =
             |member: &&Member| self.contacts[*member].present_state(self.now).map(NotaryState::highest_number);
@@ -467,31 +481,47 @@ impl Proposer {
             Some(configuration) => {
                 self.retiring.iter().chain(configuration.rosters()).chain(self.predecessors()).collect()
             }
-            None => self.predecessors().chain([&self.appointed]).collect(),
+            None => self.predecessors().into_iter().chain([&self.file.latest]).collect(),
         }
     }
 
     /// The other rosters that may have served, except those that the database knows to have been replaced. A notary that
     /// has served says which is in force, so until one has, these are the operator's earlier ones, and then the gateways'.
-    fn predecessors(&self) -> impl Iterator<Item = &Roster> {
-        let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster.max(ledger.earliest_roster));
+    fn predecessors(&self) -> Vec<&Roster> {
+        let earliest = self.ledger.and_then(|ledger| ledger.earliest_roster);
+        let recorded = self.ledger.and_then(|ledger| ledger.recorded_roster).max(earliest);
         let (rosters, oldest) = match self.configuration() {
-            None => (&self.earlier[..], recorded),
+            None => (Vec::from_iter(&self.file.earlier), recorded),
             Some(configuration) if configuration.has_gateways() => {
-                (&self.remembered[..], recorded.max(self.forgotten_before))
+                (Vec::from_iter(&self.remembered), recorded.max(self.file.forgotten_before))
             }
-            Some(_) => (&[][..], None),
+            // The first roster has heard the operator's earlier ones, and a late gateway may know of another.
+            Some(configuration) => {
+                let first_in_force = configuration.rosters()[0].serial();
+                let is_unknown = |it: &&Roster| it.serial() < first_in_force && !self.file.earlier.contains(it);
+                (self.remembered.iter().filter(is_unknown).collect(), earliest.max(self.file.forgotten_before))
+            }
         };
-        rosters.iter().filter(move |roster| Some(roster.serial()) >= oldest)
+        rosters.into_iter().filter(|roster| Some(roster.serial()) >= oldest).collect()
     }
 
-    /// The absent members of each of those of which no quorum has answered. A key may have moved to another host.
+    /// The members of each of those that are awaited, unless a quorum has answered. A key may have moved to another host.
     fn unheard_predecessors(&self) -> Vec<&Member> {
-        let present = self.contacts.iter().filter(|(_, contact)| contact.present_state(self.now).is_some());
-        let present = BTreeSet::from_iter(present.map(|(member, _)| member.address));
-        let is_present = |member: &&Member| present.contains(&member.address);
-        let unheard = self.predecessors().filter(|roster| !roster.witnesses().have_stored(is_present));
-        unheard.flat_map(Roster::members).filter(|member| !is_present(member)).collect()
+        // Until the first roster has taken over, one that has served joins the configuration, which sees to its entries.
+        let has_taken_over = self.configuration().is_some_and(|it| !it.has_gateways());
+        let tip = if has_taken_over { self.ledger.map_or(0, |ledger| ledger.tip.number) } else { u64::MAX };
+        let highest = |member: &&Member| {
+            let contacts = self.contacts.iter().filter(|(other, _)| other.address == member.address);
+            contacts.filter_map(|(_, contact)| contact.present_state(self.now)).map(NotaryState::highest_number).max()
+        };
+        self.predecessors().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest)).collect()
+    }
+
+    fn remember(&mut self, roster: &Roster) {
+        if !self.remembered.contains(roster) {
+            self.remembered.push(roster.clone());
+            self.review_contacts();
+        }
     }
 
     /// Keeps the later of two configurations, and the latest of the tips.
@@ -541,14 +571,15 @@ impl Proposer {
         let is_present = |member: &&Member| {
             self.contacts.get(*member).is_some_and(|contact| contact.present_state(self.now).is_some())
         };
-        let can_take_over = self.appointed.witnesses().have_stored(is_present);
+        let can_take_over = self.file.latest.witnesses().have_stored(is_present);
         let Some(current) = self.configuration() else {
             // Notaries that know nothing prove that nothing was released only if no other roster can be in force.
             let is_named = |serial| self.possible_rosters().iter().any(|roster| roster.serial() == serial);
             let is_first = ledger.recorded_roster.is_none_or(is_named)
                 && !self.has_outdated_file()
                 && self.unheard_predecessors().is_empty();
-            let first = Configuration { epoch: 1, roster: self.appointed.clone(), outgoing: Some(Outgoing::Gateways) };
+            let first =
+                Configuration { epoch: 1, roster: self.file.latest.clone(), outgoing: Some(Outgoing::Gateways) };
             return if is_first && can_take_over { Some(first) } else { None };
         };
         if current.outgoing.is_some() {
@@ -563,15 +594,15 @@ impl Proposer {
             return if is_handed_over && !awaits_gateways && is_copied { Some(alone) } else { None };
         }
         // A mistyped host must not replace a notary that works.
-        let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
-        let is_due = self.appointed.serial() > current.roster.serial() && newcomers.all(|member| is_present(&member));
+        let mut newcomers = self.file.latest.members().filter(|member| !current.roster.contains(member));
+        let is_due = self.file.latest.serial() > current.roster.serial() && newcomers.all(|member| is_present(&member));
         // An earlier run may have begun another change, and two together need all the notaries of both.
         let is_current = self.has_quorum(|_| true);
         if !is_due || !can_take_over || !is_current {
             return None;
         }
         let outgoing = Some(Outgoing::Notaries(current.roster.clone()));
-        Some(Configuration { epoch: current.epoch + 1, roster: self.appointed.clone(), outgoing })
+        Some(Configuration { epoch: current.epoch + 1, roster: self.file.latest.clone(), outgoing })
     }
 
     /// Whether it has every released entry, or all back to one that neither the database nor any notary can supply.
@@ -584,8 +615,8 @@ impl Proposer {
 
     fn review_contacts(&mut self) {
         let mut rosters = self.possible_rosters();
-        if rosters.iter().all(|roster| roster.serial() < self.appointed.serial()) {
-            rosters.push(&self.appointed);
+        if rosters.iter().all(|roster| roster.serial() < self.file.latest.serial()) {
+            rosters.push(&self.file.latest);
         }
         let members: BTreeSet<Member> = rosters.into_iter().flat_map(Roster::members).cloned().collect();
         self.contacts.retain(|member, _| members.contains(member));

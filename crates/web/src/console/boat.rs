@@ -202,7 +202,12 @@ pub(super) async fn write(
         })
     });
     let (size, file) = written.await??;
-    Ok((BYTES, [(header::CONTENT_LENGTH, size)], [("kestrel-list-left-out", lacks_list.to_string())], stream_file(file)))
+    Ok((
+        BYTES,
+        [(header::CONTENT_LENGTH, size)],
+        [("kestrel-list-left-out", lacks_list.to_string())],
+        stream_file(file),
+    ))
 }
 
 /// A kiosk that has read another valley's file must not send that valley's whole backlog to town. So only the agency answers unasked.
@@ -275,7 +280,17 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         _ => {}
     }
     let writer = writer.to_string();
-    Ok(Json(BoatNews { writer, blocks, checkpoints, has_more, has_list, households, list_left_out, erased, has_lost_records }))
+    Ok(Json(BoatNews {
+        writer,
+        blocks,
+        checkpoints,
+        has_more,
+        has_list,
+        households,
+        list_left_out,
+        erased,
+        has_lost_records,
+    }))
 }
 
 async fn becomes_up_to_date(console: &Console) -> Result<bool, Problem> {

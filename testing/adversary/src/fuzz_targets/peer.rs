@@ -258,7 +258,8 @@ pub fn rare_messages() -> Vec<Message> {
         GatewayMessage::Ask { with_list: true },
         GatewayMessage::Record(u64::MAX),
         GatewayMessage::Recorded(u64::MAX),
-        GatewayMessage::Held { highest: u64::MAX, list, roster: None },
+        GatewayMessage::Held { highest: u64::MAX, list, certificate: None },
+        GatewayMessage::KeptRoster(Some(kestrel_node::EncodedRoster { serial: u64::MAX, bytes: vec![0; 300] })),
     ];
     let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_node::Lane::Urgent });
     gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).chain(restarts).collect()

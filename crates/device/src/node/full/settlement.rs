@@ -11,7 +11,7 @@ use super::Full;
 use super::age::Unstamped;
 use super::signature_requests::SignatureRequests;
 use crate::node::gateways::DepartedGateways;
-use crate::{Context, GatewayAnswer, GatewayList, Node};
+use crate::{Context, EncodedRoster, GatewayAnswer, GatewayList, Node};
 
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,14 +73,16 @@ pub struct SettlementReport {
     pub state: SettlementState,
     /// The gateways that it has yet to hear before it signs.
     pub awaited_gateways: Vec<Address>,
+    /// Whether it has lost its list of them, and waits for any certified one that holds a checkpoint.
+    pub awaits_any_gateway: bool,
     /// Whether it wants to hear from its gateways.
     pub is_listening: bool,
     /// Its list of them.
     pub gateways: GatewayList,
     /// Its notaries.
     pub notaries: Vec<NotaryReport>,
-    /// Their roster, once that is in force alone.
-    pub roster: Option<Arc<crate::EncodedRoster>>,
+    /// Their roster, once that is in force alone, and no earlier one is left to hear.
+    pub roster: Option<Arc<EncodedRoster>>,
     /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or its notaries have yet to say that it has not.
@@ -121,6 +123,11 @@ impl SettlementReport {
         self.notaries.iter().filter(|notary| !notary.is_present)
     }
 
+    /// Whether it signs nothing because too few gateways have been heard.
+    pub fn awaits_gateways(&self) -> bool {
+        self.awaits_any_gateway || !self.awaited_gateways.is_empty()
+    }
+
     /// Whether it signs nothing because too few notaries have been heard.
     pub fn awaits_notaries(&self) -> bool {
         self.notaries.iter().any(|notary| notary.is_awaited)
@@ -132,6 +139,7 @@ impl From<SettlementState> for SettlementReport {
         Self {
             state,
             awaited_gateways: Vec::new(),
+            awaits_any_gateway: false,
             is_listening: state == SettlementState::Listening,
             gateways: GatewayList::new(),
             notaries: Vec::new(),
@@ -153,6 +161,8 @@ pub(super) struct Ledger {
     pub report: SettlementReport,
     signature_requests: SignatureRequests,
     departed_gateways: DepartedGateways,
+    /// The rosters that gateways have shown, until the settlement takes them. A link brings one at most.
+    kept_rosters: Vec<EncodedRoster>,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
     pub unstamped: Option<Unstamped>,
@@ -164,6 +174,7 @@ impl Ledger {
             report: SettlementState::Restoring.into(),
             signature_requests: SignatureRequests::default(),
             departed_gateways: DepartedGateways::default(),
+            kept_rosters: Vec::new(),
             has_read_database: false,
             unstamped: None,
         }
@@ -178,6 +189,12 @@ impl<D: Disk> Node<D> {
     /// On a ledger, what its settlement is doing.
     pub fn settlement(&self) -> Option<&SettlementReport> {
         self.full()?.settlement()
+    }
+
+    /// On a ledger, the rosters that gateways have shown since the last call. Its next report must take account of them.
+    pub fn take_kept_rosters(&mut self) -> Vec<EncodedRoster> {
+        let ledger = self.full_mut().and_then(|full| full.ledger.as_mut());
+        ledger.map(|ledger| std::mem::take(&mut ledger.kept_rosters)).unwrap_or_default()
     }
 
     /// Whether it is a ledger that knows that it has gone back in time, and so may have shown more as final than it holds.
@@ -226,6 +243,18 @@ impl<D: Disk> Node<D> {
 impl<D: Disk> Full<D> {
     pub(crate) fn settlement(&self) -> Option<&SettlementReport> {
         Some(&self.ledger.as_ref()?.report)
+    }
+
+    pub(crate) fn add_kept_roster(&mut self, roster: EncodedRoster) {
+        if let Some(ledger) = &mut self.ledger {
+            ledger.kept_rosters.push(roster);
+        }
+    }
+
+    /// A gateway forgets its roster for this one, so there is none until the settlement has seen all that they have shown.
+    pub(crate) fn roster_for_gateways(&self) -> Option<&EncodedRoster> {
+        let ledger = self.ledger.as_ref()?;
+        if ledger.kept_rosters.is_empty() { ledger.report.roster.as_deref() } else { None }
     }
 
     pub(crate) fn departed_gateways(&self) -> Option<&DepartedGateways> {
