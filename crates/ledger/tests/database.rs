@@ -410,6 +410,27 @@ fn a_repeated_backup_mends_a_flipped_bit_in_the_format_or_the_schema() {
 }
 
 #[test]
+fn a_ledger_goes_on_when_its_mirror_fails_and_the_next_start_refills_that() {
+    for table in ["checkpoints", "notes"] {
+        let (root, mut economy) = (tempfile::tempdir().unwrap(), Economy::new(2));
+        let (dir, mirror, network) =
+            (root.path().join("main"), root.path().join("mirror"), economy.fixture.network.clone());
+        create(&dir, &network).unwrap();
+        let mut database = open(&dir, Some(&mirror), &network).unwrap();
+        let on_mirror =
+            |sql: &str| rusqlite::Connection::open(mirror.join("ledger.sqlite")).unwrap().execute_batch(sql).unwrap();
+        on_mirror(&format!("CREATE TRIGGER full BEFORE INSERT ON {table} BEGIN SELECT abs(-9223372036854775808); END"));
+        let process = settle(&mut economy, &mut *database);
+        assert_eq!(process.lattice.provisional(), 0);
+        drop(database);
+
+        on_mirror("DROP TRIGGER full");
+        open(&dir, Some(&mirror), &network).unwrap();
+        audit(&mut Sqlite::in_folder(&mirror).unwrap(), &process.lattice);
+    }
+}
+
+#[test]
 fn a_ledger_starts_though_its_mirror_can_be_neither_opened_nor_made() {
     let (root, mut economy) = (tempfile::tempdir().unwrap(), Economy::new(2));
     let (dir, network) = (root.path().join("main"), economy.fixture.network.clone());

@@ -8,7 +8,8 @@ use std::time::SystemTime;
 use kestrel_lattice::Network;
 
 use super::notes::rewrite;
-use super::{BEGAN_EMPTY, Database, DatabaseError, Mirrored, Note, Notes, Sqlite};
+use super::spare_mirror::{SpareMirror, report_failure};
+use super::{BEGAN_EMPTY, Database, DatabaseError, Note, Notes, Sqlite};
 
 const FILE: &str = "ledger.sqlite";
 const FIRST_FORMAT_FILE: &str = "books.sqlite";
@@ -44,10 +45,7 @@ pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<
             match replace_copy(mirror_dir, error, main.network(), &notes) {
                 // The notaries have every entry too, and know if this copy is old.
                 Err(DatabaseError::Failed(why)) => {
-                    tracing::error!(
-                        "the mirror in {} cannot be used ({why}): mend it, and restart",
-                        mirror_dir.display()
-                    );
+                    report_failure(mirror_dir, &why);
                     return Ok(Box::new(main));
                 }
                 mirror => (main, mirror?),
@@ -64,7 +62,7 @@ pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<Box<
         main.follow_key(mirror.network())?;
     }
     require_key(&mirror, main.network(), mirror_dir)?;
-    let mut database = Mirrored { main, mirror };
+    let mut database = SpareMirror::new(main, mirror, mirror_dir);
     database.tip()?;
     let notes = database.notes()?;
     database.write_notes(&rewrite(&notes))?;
@@ -109,6 +107,7 @@ pub(super) fn open_copy(dir: &Path, network: &Network) -> Result<Sqlite, Databas
     if tip.number > 0 && database.entry(tip.number)?.tip(network) != tip {
         return Err(DatabaseError::Corrupt(format!("checkpoint {} is filed under the wrong hash", tip.number)));
     }
+    database.notes()?;
     database.use_write_ahead_log()?;
     Ok(database)
 }

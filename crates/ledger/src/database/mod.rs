@@ -6,6 +6,7 @@ mod mirrored;
 mod notes;
 mod postgres;
 mod primary;
+mod spare_mirror;
 mod sqlite;
 mod tls;
 

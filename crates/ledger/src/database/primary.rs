@@ -104,7 +104,16 @@ impl Servers {
 
 impl Primary {
     async fn connect(server: &Config, connector: MakeRustlsConnect) -> Result<Self, tokio_postgres::Error> {
-        let primary = Self::drive(server.connect(connector).await?);
+        let mut connected = server.connect(connector.clone()).await;
+        // As in libpq, `prefer` also serves a server that offers TLS, and then fails the handshake or admits this client only without.
+        if let Err(error) = &connected
+            && server.get_ssl_mode() == SslMode::Prefer
+            && may_be_due_to_tls(error)
+            && let Ok(plain) = server.clone().ssl_mode(SslMode::Disable).connect(connector).await
+        {
+            connected = Ok(plain);
+        }
+        let primary = Self::drive(connected?);
         primary.client.batch_execute(SETTINGS).await?;
         Ok(primary)
     }
@@ -206,6 +215,14 @@ impl From<tokio_postgres::Error> for DatabaseError {
             Some(&SqlState::DUPLICATE_TABLE) => Self::Exists("that database".into()),
             _ => Self::Failed(describe(&error)),
         }
+    }
+}
+
+/// A refusal by `pg_hba.conf`, or a handshake that has failed. The driver tells the second only by its words.
+fn may_be_due_to_tls(error: &tokio_postgres::Error) -> bool {
+    match error.code() {
+        Some(code) => *code == SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
+        None => error.to_string().contains("TLS"),
     }
 }
 
