@@ -318,3 +318,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A crowd's head queries end at the nearest certified node](stamped-heads.md) |
 | | [A query's debts, and the ledger's waits, cost more than was counted](debts-cost-more-than-counted.md) |
 | | [Why a catchment collapsed at 400 phones a core](catchment-recovery.md) |
+| | [A gateway that linked late was not asked, and a number was signed twice](late-gateways.md) |
+| | [Dollars were paid as shillings, and a household was dropped as a total](misread-rows.md) |
+| | [`kestrel boat` replaced the only copy of a kiosk's households](own-boat-file.md) |
+| | [A bad mirror stopped a sound ledger, and TLS shut it out of PostgreSQL](spare-mirror.md) |
