@@ -23,6 +23,7 @@ pub mod atomic_file;
 mod awake;
 pub mod boat;
 mod calls;
+pub mod checked_file;
 pub mod code;
 pub mod contest;
 mod digits;

@@ -2,7 +2,7 @@
 //!
 //! The [`Log`] holds every block, and is the lattice's block store; peers can replace any of it. The [`Compactor`]
 //! turns its older segments into a compact archive. The [`WalletLog`] holds what only this wallet knows, in
-//! triplicate. All of them reach their files through a [`Disk`]. `docs/disk-format.md` describes the files.
+//! triplicate. Every other file is a [`ValueFile`] or a [`ListFile`]. All of them reach their files through a [`Disk`]. `docs/disk-format.md` describes the files.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod archive;
@@ -19,6 +19,7 @@ mod memory;
 mod record_log;
 mod recovery;
 mod set_aside;
+mod small_file;
 mod snapshot;
 mod wallet_log;
 mod winners;
@@ -29,10 +30,11 @@ pub use compaction::Compactor;
 pub use disk::{Disk, File};
 #[cfg(feature = "folder")]
 pub use folder::{Folder, MappedFile};
-pub use format::{FORMAT, OLDEST_FORMAT, UPGRADE_MARKER};
+pub use format::{ACTIVE_LOG, FORMAT, OLDEST_FORMAT, UPGRADE_MARKER};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
 pub use record_log::{RecordLog, Records, ReplaceError};
+pub use small_file::{ListFile, Stored, ValueFile, Written};
 pub use wallet_log::{WalletLog, check_format, mark_upgraded, wallet_log_file};
 pub use winners::{WINNERS_FILE, WinnersFile};
 

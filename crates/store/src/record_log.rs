@@ -36,6 +36,13 @@ pub struct Records<T> {
     pub after_damage: Option<Vec<T>>,
 }
 
+impl<T> Records<T> {
+    /// All that can be read, in their order.
+    pub(crate) fn into_readable(self) -> Vec<T> {
+        self.sound.into_iter().chain(self.after_damage.into_iter().flatten()).collect()
+    }
+}
+
 /// Why a file was not replaced.
 #[derive(Debug, thiserror::Error)]
 pub enum ReplaceError {
@@ -105,7 +112,7 @@ impl<F: File> RecordLog<F> {
     /// Puts these records in the place of all, durably. After an error or a crash it has the old ones or the new.
     pub fn replace(&mut self, disk: &mut impl Disk<File = F>, records: &[impl Serialize]) -> Result<(), ReplaceError> {
         self.base_len = self.file.bytes().len();
-        let new = replace_file(disk, &self.name, &[&frames(true, records)[..], SYNC_MARK].concat())?;
+        let new = replace_file(disk, &self.name, &whole_file(records))?;
         let old = std::mem::replace(&mut self.file, new);
         if self.is_damaged {
             set_aside::copy(disk, &self.name, old.bytes());
@@ -114,6 +121,11 @@ impl<F: File> RecordLog<F> {
         (self.base_len, self.synced_len) = (self.file.bytes().len(), self.file.bytes().len());
         Ok(())
     }
+}
+
+/// The bytes of a file that is synced with these records.
+pub(crate) fn whole_file(records: &[impl Serialize]) -> Vec<u8> {
+    [&frames(true, records)[..], SYNC_MARK].concat()
 }
 
 /// Gives a file these bytes, durably, and opens it again. After an error or a crash it has the old bytes or the new.

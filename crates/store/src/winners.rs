@@ -1,46 +1,42 @@
 //! The file of the winners that the ledger has named. It only grows, and a full node and a light wallet both read it.
 //!
-//! A batch is written before it takes effect, and synced before anybody hears of that, since it makes rejections final. Neighbours give
-//! back whatever damage takes, so that stops no device.
+//! A batch is written before it takes effect, and synced before anybody hears of that, since it makes rejections final. For the same reason it is
+//! written twice, so that one flipped bit takes no name. Neighbours give back whatever worse damage takes.
 
 use std::io;
 
 use kestrel_lattice::StoredWinners;
 
-use crate::{Disk, File, RecordLog};
+use crate::{Disk, File, ListFile, Written};
 
 /// Its name in a data folder. It is made when the first batch comes.
 pub const WINNERS_FILE: &str = "winners.log";
 
 /// Adds to that file.
 pub struct WinnersFile<F> {
-    log: Option<RecordLog<F>>,
+    file: ListFile<StoredWinners, F>,
 }
 
 impl<F: File> WinnersFile<F> {
     /// Syncs the file if there is one, since a process that was killed may not have.
     pub fn open(disk: &mut impl Disk<File = F>) -> io::Result<Self> {
-        if disk.names()?.iter().any(|name| name == WINNERS_FILE) {
-            disk.open(WINNERS_FILE)?.sync()?;
-        }
-        Ok(Self { log: None })
+        Ok(Self { file: ListFile::open(disk, WINNERS_FILE)?.0 })
     }
 
     /// The batches of all ledger keys, in order of arrival. It changes nothing.
     pub fn read(disk: &mut impl Disk<File = F>) -> Vec<StoredWinners> {
-        RecordLog::read(disk, WINNERS_FILE).map(|read| read.sound).unwrap_or_default()
+        let mut batches: Vec<StoredWinners> = ListFile::read(disk, WINNERS_FILE).readable().unwrap_or_default();
+        batches.dedup();
+        batches
     }
 
-    /// Writes a batch, and says whether there was room.
-    pub fn append(&mut self, disk: &mut impl Disk<File = F>, stored: &StoredWinners) -> bool {
-        if self.log.is_none() {
-            self.log = RecordLog::open::<StoredWinners>(disk, WINNERS_FILE.into()).ok().map(|(log, _)| log);
-        }
-        self.log.as_mut().is_some_and(|log| log.append(&[stored]).is_ok())
+    /// Writes a batch. After an error the caller must stop.
+    pub fn append(&mut self, disk: &mut impl Disk<File = F>, stored: &StoredWinners) -> io::Result<Written> {
+        self.file.append(disk, &[stored, stored])
     }
 
     /// Makes every batch durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.log.as_mut().map_or(Ok(()), RecordLog::sync)
+        self.file.sync()
     }
 }

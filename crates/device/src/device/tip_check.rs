@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore, Chain, Checkpoint, Hash, Lattice, PublicKey};
 use kestrel_light::Distances;
-use kestrel_store::{Disk, RecordLog};
+use kestrel_store::{Disk, Stored, ValueFile};
 use kestrel_sync::{Peer, Timer, gossip};
 
 use crate::GatewayAnswer;
@@ -229,20 +229,27 @@ impl<D: Disk> Device<D> {
 
     /// The gateway that has the rival may be out of reach at the next start.
     fn record_rival(&mut self, rival: Rival) {
-        let recorded = match RecordLog::open::<Rival>(&mut self.cx.disk, RIVAL_FILE.into()) {
-            Ok((mut log, _)) => log.replace(&mut self.cx.disk, &[rival]).map_err(|error| error.to_string()),
-            Err(error) => Err(error.to_string()),
-        };
-        if let Err(error) = recorded {
-            tracing::error!("cannot record the rival checkpoint, so do not start this ledger again: {error}");
+        let written = ValueFile::named(RIVAL_FILE).write(&mut self.cx.disk, &rival);
+        if !self.cx.note_written(written) {
+            tracing::error!("cannot record the rival checkpoint, so do not start this ledger again");
         }
     }
 
     fn stop_at_recorded_rival(&mut self) {
-        let recorded = RecordLog::read::<Rival>(&mut self.cx.disk, RIVAL_FILE).map(|records| records.sound);
-        for (ledger, number, hash) in recorded.unwrap_or_default() {
-            if ledger == self.network().ledger().address() && is_rival(self.lattice(), number, &hash) {
-                self.stop_at_rival(number);
+        match ValueFile::<Rival>::named(RIVAL_FILE).read(&mut self.cx.disk) {
+            Stored::Absent => {}
+            Stored::Value((ledger, number, hash)) => {
+                if ledger == self.network().ledger().address() && is_rival(self.lattice(), number, &hash) {
+                    self.stop_at_rival(number);
+                }
+            }
+            Stored::Damaged(_) => {
+                let advice = format!(
+                    "{RIVAL_FILE} is damaged. It said that a gateway holds another checkpoint than this ledger, so this \
+                     folder may be from before a restore. Start the current one, or restore its backup. If the agency \
+                     has named a new ledger key since, delete that file"
+                );
+                self.cx.failure.get_or_insert(io::Error::other(advice));
             }
         }
     }

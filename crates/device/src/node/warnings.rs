@@ -12,11 +12,14 @@ use std::io;
 use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_light::LightWallet;
 use kestrel_proof::Conflict;
-use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_store::{Disk, ListFile, Stored, ValueFile, WalletLog, Written};
 use kestrel_wallet::advice::{RejectedBy, Warnings};
 use kestrel_wallet::provenance::Origin;
-use kestrel_wallet::{Check, View};
+use kestrel_wallet::{Check, LogEntry, View};
 use serde::{Deserialize, Serialize};
+
+/// Up to this format the file was a list, and one that was cut short could not be told from a whole one.
+const LAST_LIST_FORMAT: u32 = 11;
 
 /// See the fields of [`Warnings`].
 #[derive(Serialize, Deserialize)]
@@ -53,10 +56,34 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     warnings
 }
 
-/// One that cannot be read must not stop the start.
+fn read_records(disk: &mut impl Disk, owner: &Address) -> Stored<Vec<Record>> {
+    let file = ValueFile::named(file_name(owner));
+    if file.format(disk) > LAST_LIST_FORMAT { file.read(disk) } else { ListFile::read(disk, &file_name(owner)) }
+}
+
+/// A lost record may have been about any payment that has arrived so far, so each of those is Risky until it is final. New
+/// sales go on.
+fn repair(disk: &mut impl Disk, owner: &Address, mut records: Vec<Record>) -> Vec<Record> {
+    let entries = WalletLog::open::<LogEntry>(disk, owner).map(|(_, entries)| entries);
+    for entry in entries.unwrap_or_default() {
+        if let LogEntry::Arrived(send, _) = entry {
+            records.push(Record::Unanswered(send));
+        }
+    }
+    // If this fails, the next start finds the damage again.
+    _ = ValueFile::named(file_name(owner)).write(disk, &records);
+    records
+}
+
+/// One that is damaged must not stop the start.
 pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
+    let records = match read_records(disk, owner) {
+        Stored::Absent => Vec::new(),
+        Stored::Value(records) => records,
+        Stored::Damaged(salvaged) => repair(disk, owner, salvaged.unwrap_or_default()),
+    };
     let mut warnings = Warnings::default();
-    for record in RecordLog::read(disk, &file_name(owner)).map(|records| records.sound).unwrap_or_default() {
+    for record in records {
         match record {
             Record::Cheat(account) => _ = warnings.conflicts.insert(Conflict::somewhere_in(account)),
             Record::Conflict(conflict) => _ = warnings.conflicts.insert(conflict),
@@ -82,10 +109,5 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     records.extend(all.unanswered.into_iter().map(Record::Unanswered));
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
     records.extend(all.rejected.into_iter().map(|(send, by)| Record::Rejected(send, by)));
-    let Ok((mut log, _)) = RecordLog::open::<Record>(disk, file_name(owner)) else { return Ok(false) };
-    match log.replace(disk, &records) {
-        Ok(()) => Ok(true),
-        Err(ReplaceError::Harmless(_)) => Ok(false),
-        Err(ReplaceError::Fatal(error)) => Err(error),
-    }
+    Ok(ValueFile::named(file_name(owner)).write(disk, &records)? == Written::Done)
 }

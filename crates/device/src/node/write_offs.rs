@@ -11,12 +11,11 @@
 //! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{BlockId, Domain, Signature};
-use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Error, ValueFile};
 use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +35,7 @@ struct Stored {
 #[derive(Default)]
 pub(crate) struct WriteOffs {
     stored: Stored,
+    is_unsaved: bool,
     /// The signed one, as a light wallet shares it.
     in_force: Arc<WriteOff>,
     /// The links on which it, or else the ledger's list, has been sent. That is done once, since either may be large.
@@ -47,7 +47,8 @@ impl WriteOffs {
         if !role.network().predates_debts() {
             return Ok(Self::default());
         }
-        let stored = RecordLog::read(&mut cx.disk, FILE)?.sound.pop().unwrap_or_default();
+        // Without it the owner repays nothing, until a neighbour gives it back.
+        let stored = ValueFile::named(FILE).read(&mut cx.disk).readable().unwrap_or_default();
         let mut write_offs = Self { stored, ..Self::default() };
         write_offs.enforce(role);
         Ok(write_offs)
@@ -73,8 +74,11 @@ impl WriteOffs {
         }
     }
 
-    /// On the ledger, makes its list and gives that to the agency's node.
+    /// Writes what the disk has had no room for. On the ledger, makes its list and gives that to the agency's node.
     pub fn poll<D: Disk>(&mut self, cx: &mut Context<D>, role: &AnyRole<D>) {
+        if self.is_unsaved {
+            self.save(cx);
+        }
         let AnyRole::Full(full) = role else { return };
         if !self.is_awaited(role) {
             return;
@@ -82,8 +86,7 @@ impl WriteOffs {
         let Some(report) = full.settlement() else { return };
         if report.write_off.is_none() && self.stored.own_list.is_none() && report.state == SettlementState::Signing {
             self.stored.own_list = Some(WriteOff::of(&full.lattice));
-            let saved = self.save(&mut cx.disk);
-            cx.note_sync(saved);
+            self.save(cx);
         }
         let Some(list) = report.write_off.as_deref().or(self.stored.own_list.as_ref()) else { return };
         let agencies = cx.neighbours.iter().filter(|(_, it)| it.key == *role.network().agency());
@@ -143,8 +146,7 @@ impl WriteOffs {
     fn hold<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, write_off: WriteOff, signature: Signature) {
         self.stored.signed = Some((write_off, signature));
         self.enforce(role);
-        let saved = self.save(&mut cx.disk);
-        cx.note_sync(saved);
+        self.save(cx);
         self.supplied.clear();
         for peer in Vec::from_iter(cx.neighbours.keys().copied().filter(|peer| !peer.is_circuit())) {
             self.link_up(cx, peer);
@@ -160,13 +162,9 @@ impl WriteOffs {
         self.tell_wallet(role);
     }
 
-    /// A full disk is no error, since a peer offers the write-off again after the next start.
-    fn save(&self, disk: &mut impl Disk) -> io::Result<()> {
-        let Ok((mut log, _)) = RecordLog::open::<Stored>(disk, FILE.to_owned()) else { return Ok(()) };
-        match log.replace(disk, std::slice::from_ref(&self.stored)) {
-            Ok(()) | Err(ReplaceError::Harmless(_)) => Ok(()),
-            Err(ReplaceError::Fatal(error)) => Err(error),
-        }
+    fn save<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let written = ValueFile::named(FILE).write(&mut cx.disk, &self.stored);
+        self.is_unsaved = !cx.note_written(written);
     }
 }
 

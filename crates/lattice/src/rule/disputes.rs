@@ -177,7 +177,8 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// These blocks were held up while disputes were ignored. They stay so in the accounts that a backlog still has more of.
-    pub fn keep_in_dispute(&mut self, blocks: (Ref, Ref)) {
+    pub fn keep_in_dispute(&mut self, (first, end): (Ref, Ref)) {
+        let blocks = (first, end.min(Ref(self.len())));
         for backlog in self.disputes.backlogs.iter_mut().filter(|backlog| backlog.open_from.is_none()) {
             backlog.add_overdue(Some(blocks));
         }

@@ -10,6 +10,7 @@ use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use kestrel_phone::can_keep_limit_copy;
+use kestrel_phone::checked_file::{self, Stored};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -96,15 +97,17 @@ async fn with_file<T: Send + 'static>(
 
 /// A damaged file is set aside. The page then asks before a payment that may be a retry, as in a new browser.
 fn read(path: &Path) -> io::Result<PageStorage> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(PageStorage::default()),
-        bytes => bytes?,
-    };
-    serde_json::from_slice(&bytes).or_else(|error| {
-        let aside = files::beside_key(path, ".damaged").map_err(io::Error::other)?;
-        tracing::warn!(%error, "the page's storage is damaged, and is moved to {}", aside.display());
-        fs::rename(path, aside).map(|()| PageStorage::default())
-    })
+    match checked_file::read(path, |bytes| serde_json::from_slice(bytes).ok()) {
+        Stored::Absent => Ok(PageStorage::default()),
+        Stored::Value(storage) => Ok(storage),
+        Stored::Damaged(_) => {
+            // One that the disk will not read may be sound, and stays.
+            fs::read(path)?;
+            let aside = files::beside_key(path, ".damaged").map_err(io::Error::other)?;
+            tracing::warn!("the page's storage is moved to {}", aside.display());
+            fs::rename(path, aside).map(|()| PageStorage::default())
+        }
+    }
 }
 
 fn apply(path: &Path, changes: PageStorageChanges) -> io::Result<PageStorageSize> {
@@ -119,7 +122,7 @@ fn apply(path: &Path, changes: PageStorageChanges) -> io::Result<PageStorageSize
     if bytes.len() > LARGEST_FILE {
         return Err(io::Error::other(format!("a page may store {LARGEST_FILE} bytes")));
     }
-    files::replace(path, 0o600, &bytes)?;
+    checked_file::write(path, &bytes)?;
     Ok(PageStorageSize { bytes: bytes.len() })
 }
 

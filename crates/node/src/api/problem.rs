@@ -163,7 +163,7 @@ impl From<PinRefusal> for Problem {
         let forbidden = Self::new(StatusCode::FORBIDDEN, refusal);
         match refusal {
             PinRefusal::Needed(order) => Self { order: Some(order.to_string().into()), ..forbidden.code("pin-needed") },
-            PinRefusal::Wrong => forbidden.code("wrong-pin"),
+            PinRefusal::Wrong | PinRefusal::Damaged => forbidden.code("wrong-pin"),
             PinRefusal::Wait(seconds) => forbidden.code("pin-wait").number(seconds),
             PinRefusal::WrongPhrase => forbidden.code("wrong-phrase"),
             PinRefusal::Malformed => Self::new(StatusCode::UNPROCESSABLE_ENTITY, refusal).code("bad-pin"),

@@ -4,9 +4,9 @@
 //! Where neither can say what the limit was, it is 0 until the owner sets it again.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use kestrel_device::Device;
 use kestrel_lattice::BlockId;
@@ -15,7 +15,8 @@ use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 
-use crate::{Error, LockedOrder, Phone, atomic_file};
+use crate::checked_file::{self, Stored};
+use crate::{Error, LockedOrder, Phone};
 
 /// In cents, until the owner sets her own, unless the agency's notice names another.
 const FIRST_LIMIT: u64 = 10_000;
@@ -67,19 +68,27 @@ impl Setting {
 
     /// None if there is no such file. A limit that cannot be read must not pass for a higher one, so that is 0.
     fn read(path: &Path) -> Option<Self> {
-        let text = match fs::read_to_string(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            text => text.unwrap_or_default(),
-        };
-        let mut words = text.split_whitespace().peekable();
-        let Some(Ok(cents)) = words.next().map(str::parse) else { return Some(Self::UNKNOWN) };
-        let origin = match words.peek().copied() {
-            Some("default") => LimitOrigin::Default,
-            Some("restored") => LimitOrigin::Restored,
-            _ => LimitOrigin::Chosen,
-        };
-        // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
-        Some(Self { cents, origin, written_off: words.filter_map(|word| word.parse().ok()).collect() })
+        match checked_file::read(path, Self::parse) {
+            Stored::Absent => None,
+            Stored::Value(setting) => Some(setting),
+            Stored::Damaged(_) => Some(Self::UNKNOWN),
+        }
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let mut words = str::from_utf8(bytes).ok()?.split_whitespace();
+        let mut setting = Self::of(words.next()?.parse().ok()?, LimitOrigin::Chosen);
+        for word in words {
+            match word {
+                "default" => setting.origin = LimitOrigin::Default,
+                "restored" => setting.origin = LimitOrigin::Restored,
+                "chosen" => {}
+                // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
+                total if total.parse::<u64>().is_ok() => {}
+                loss => _ = setting.written_off.insert(loss.parse().ok()?),
+            }
+        }
+        Some(setting)
     }
 
     fn write(&self, path: &Path) -> io::Result<()> {
@@ -90,7 +99,7 @@ impl Setting {
         };
         let mut lines = vec![format!("{} {origin}", self.cents)];
         lines.extend(self.written_off.iter().map(BlockId::to_string));
-        atomic_file::replace(path, 0o600, lines.join("\n").as_bytes())
+        checked_file::write(path, lines.join("\n").as_bytes())
     }
 
     fn write_copy(&self, copy: &Path) -> io::Result<()> {

@@ -10,12 +10,13 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{fmt, fs, io};
+use std::{fmt, fs};
 
 use argon2::{Argon2, PasswordHasher, PasswordVerifier};
 use kestrel_wallet::{Refusal, keystore};
 use serde::Serialize;
 
+use crate::checked_file::{self, Stored};
 use crate::{Clock, Error, Phone, atomic_file};
 
 const DIGITS: std::ops::RangeInclusive<usize> = 4..=12;
@@ -24,6 +25,8 @@ const FREE_TRIES: u32 = 5;
 /// It doubles with each further wrong try.
 const FIRST_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(6 * 3600);
+/// Stands for the hash in a damaged file.
+const LOST_HASH: &str = "";
 
 /// Names one order that needs the PIN: a payment, a repayment, a new limit or a call of the console.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,6 +62,9 @@ pub enum PinRefusal {
     /// It has been counted.
     #[error("that is not the PIN")]
     Wrong,
+    /// No PIN can be judged.
+    #[error("the PIN's file is damaged: set a new PIN with the recovery phrase")]
+    Damaged,
     /// No PIN is judged for so many seconds.
     #[error("too many wrong PINs: try again in {0} s, or set a new one with the recovery phrase")]
     Wait(u64),
@@ -114,13 +120,11 @@ pub(crate) struct Permit<'a> {
 impl PinLock {
     /// A file that cannot be read locks the wallet until the recovery phrase is given.
     pub fn read(path: PathBuf, clock: Arc<dyn Clock>) -> Self {
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            text => Some(text.unwrap_or_default()),
+        let (wrong_tries, hash) = match checked_file::read(&path, parse) {
+            Stored::Absent => (0, None),
+            Stored::Value((wrong_tries, hash)) => (wrong_tries, Some(hash)),
+            Stored::Damaged(_) => (0, Some(LOST_HASH.to_owned())),
         };
-        let fields = text.as_deref().map(|text| text.split_once(' ').unwrap_or_default());
-        let wrong_tries = fields.and_then(|(tries, _)| tries.parse().ok()).unwrap_or(0);
-        let hash = fields.map(|(_, hash)| hash.to_owned());
         let state = State { hash, wrong_tries, last_try: clock.now(), unlock: None, last_refused: None };
         Self { path, clock, judging: Mutex::default(), state: Mutex::new(state) }
     }
@@ -152,6 +156,9 @@ impl PinLock {
         let _judging = self.judging.lock().unwrap_or_else(PoisonError::into_inner);
         let State { hash, wrong_tries, last_try, .. } = self.state().clone();
         let Some(hash) = hash else { return Ok(()) };
+        if hash == LOST_HASH {
+            return Err(PinRefusal::Damaged.into());
+        }
         if let Some(excess) = wrong_tries.checked_sub(FREE_TRIES) {
             let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(excess)).min(LONGEST_WAIT);
             let left = (last_try + wait).saturating_duration_since(self.clock.now());
@@ -174,7 +181,7 @@ impl PinLock {
 
     fn write(&self, hash: Option<String>, wrong_tries: u32) -> Result<(), Error> {
         let written = match &hash {
-            Some(hash) => atomic_file::replace(&self.path, 0o600, format!("{wrong_tries} {hash}").as_bytes()),
+            Some(hash) => checked_file::write(&self.path, format!("{wrong_tries} {hash}").as_bytes()),
             None if self.path.exists() => {
                 fs::remove_file(&self.path).and_then(|()| atomic_file::sync_parent(&self.path))
             }
@@ -190,6 +197,11 @@ impl PinLock {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn parse(bytes: &[u8]) -> Option<(u32, String)> {
+    let (wrong_tries, hash) = str::from_utf8(bytes).ok()?.split_once(' ')?;
+    Some((wrong_tries.parse().ok()?, hash.to_owned()))
 }
 
 impl Permit<'_> {

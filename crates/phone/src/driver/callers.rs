@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kestrel_link::{LONGEST_SILENCE, Links, Route};
 
-use crate::atomic_file;
+use crate::{atomic_file, checked_file};
 
 /// An empty file in the data folder. It says that the folder has had links, and so that a list should exist.
 const MARKER: &str = "callers";
@@ -72,7 +72,7 @@ impl Callers {
         let stored = Stored::from_iter(callers.iter().map(|caller| (caller.remote, caller.local)));
         let bytes = postcard::to_stdvec(&stored).expect("plain data always serialises");
         if let Some(file) = &self.file
-            && write(file, &bytes).is_err()
+            && write(file, &checked_file::with_checksum(&bytes)).is_err()
         {
             _ = std::fs::remove_file(file);
         }
@@ -92,6 +92,10 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 fn read(file: &Path) -> Option<BTreeSet<Route>> {
     // A file that can no longer be written may lack the latest callers.
     std::fs::OpenOptions::new().append(true).open(file).ok()?;
-    let stored: Stored = postcard::from_bytes(&std::fs::read(file).ok()?).ok()?;
+    checked_file::read(file, parse).readable()
+}
+
+fn parse(bytes: &[u8]) -> Option<BTreeSet<Route>> {
+    let (stored, []) = postcard::take_from_bytes::<Stored>(bytes).ok()? else { return None };
     Some(stored.into_iter().map(|(remote, local)| Route { remote, local }).collect())
 }

@@ -22,6 +22,9 @@ pub struct Lag {
 }
 
 impl Lag {
+    /// What is [in doubt](Lag::in_doubt) on a node that has lost the record of its disputes. It covers later blocks too.
+    pub const EVERY_BLOCK: (Ref, Ref) = (Ref(0), Ref(u32::MAX));
+
     /// Takes note of how the node stands now.
     pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>, is_described: bool, awaits_disputes: bool) {
         self.change_to(Self { is_behind, waits_from, is_described, awaits_disputes, ..*self });
@@ -32,8 +35,8 @@ impl Lag {
         if let Some(first) = self.waits_from
             && !self.is_described
         {
-            let first = self.unresolved.map_or(first, |(earlier, _)| earlier);
-            self.change_to(Self { unresolved: Some((first, end)), ..*self });
+            let blocks = self.unresolved.map_or((first, end), |(earlier, earlier_end)| (earlier, end.max(earlier_end)));
+            self.change_to(Self { unresolved: Some(blocks), ..*self });
         }
     }
 

@@ -17,8 +17,8 @@ use futures_util::TryStreamExt;
 use kestrel_agency::books::{Books, Imported};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
-use kestrel_phone::atomic_file;
 use kestrel_phone::boat::{self, BoatFile, Error, Failure, LARGEST_FILE, Position};
+use kestrel_phone::checked_file;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -113,8 +113,8 @@ impl Boat {
     }
 
     fn writers(&self) -> BTreeMap<Address, Writer> {
-        let bytes = std::fs::read(self.folder.join(WRITERS_FILE)).unwrap_or_default();
-        postcard::from_bytes(&bytes).unwrap_or_default()
+        let stored = checked_file::read(&self.folder.join(WRITERS_FILE), |bytes| postcard::from_bytes(bytes).ok());
+        stored.readable().unwrap_or_default()
     }
 
     /// The last file to be read counts, and not the highest checkpoint, since its writer may be on an old disk.
@@ -122,7 +122,7 @@ impl Boat {
         let mut writers = self.writers();
         writers.insert(file.writer(), Writer { position: file.position().clone(), read_at: now() });
         let bytes = postcard::to_stdvec(&writers).expect("plain data always serialises");
-        Ok(atomic_file::replace(&self.folder.join(WRITERS_FILE), 0o600, &bytes)?)
+        Ok(checked_file::write(&self.folder.join(WRITERS_FILE), &bytes)?)
     }
 
     /// Writes a request's body to a file with no name.

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use kestrel_node::{Handle, Uplink, files};
+use kestrel_node::{Handle, Uplink};
+use kestrel_phone::checked_file;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -31,7 +32,7 @@ pub(super) struct Watch(Arc<Mutex<BTreeMap<String, Gateway>>>);
 impl Watch {
     /// Watches until the node stops. A file that cannot be read or written costs only some history.
     pub fn start(handle: Handle, file: PathBuf) -> Self {
-        let known = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice::<Vec<Gateway>>(&bytes).ok());
+        let known = checked_file::read(&file, |bytes| serde_json::from_slice::<Vec<Gateway>>(bytes).ok()).readable();
         let known = known.into_iter().flatten().map(|it| (it.address.clone(), Gateway { linked: false, ..it }));
         let watch = Self(Arc::new(Mutex::new(known.collect())));
         let watcher = watch.clone();
@@ -41,7 +42,7 @@ impl Watch {
                 watcher.note(&uplinks);
                 if uplinks.len() != written.0 || !uplinks.is_empty() && super::now() >= written.1 + WRITE_EVERY_S {
                     written = (uplinks.len(), super::now());
-                    _ = files::replace(&file, 0o644, &serde_json::to_vec(&watcher.list()).unwrap_or_default());
+                    _ = checked_file::write(&file, &serde_json::to_vec(&watcher.list()).unwrap_or_default());
                 }
                 std::thread::sleep(LOOK_EVERY);
             }

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use kestrel_agency::books::{KioskAnswer, KioskHealth, KioskQuery};
 use kestrel_lattice::Address;
+use kestrel_node::Dispatch;
 use kestrel_node::api::Problem;
-use kestrel_node::{Dispatch, files};
+use kestrel_phone::checked_file;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -90,7 +91,7 @@ enum Errand {
 
 impl KioskWatch {
     pub fn new(file: PathBuf) -> Self {
-        let contacts = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let contacts = checked_file::read(&file, |bytes| serde_json::from_slice(bytes).ok()).readable();
         let mut contacts: BTreeMap<String, Contact> = contacts.unwrap_or_default();
         contacts.values_mut().for_each(|contact| contact.in_touch = false);
         let (last_repeat, exchanges) = (Instant::now(), BTreeMap::new());
@@ -209,8 +210,7 @@ pub(super) async fn run(console: Arc<Console>) {
             queries.extend(watch.lock().begin_round(kiosks, now));
             let (file, contacts) = (watch.file.clone(), watch.lock().contacts.clone());
             if !contacts.is_empty() {
-                _ = aside(move || files::replace(&file, 0o644, &serde_json::to_vec(&contacts).unwrap_or_default()))
-                    .await;
+                _ = aside(move || checked_file::write(&file, &serde_json::to_vec(&contacts).unwrap_or_default())).await;
             }
         } else if has_uplink && now >= watch.lock().last_repeat + ASK_WHILE_SHOWN {
             queries.extend(watch.lock().open_health_queries(now));

@@ -67,6 +67,27 @@ struct Period {
     has_files: bool,
 }
 
+/// Auditors get the summary as JSON, so its checksum is one more member.
+fn summary_bytes(period: &Period) -> serde_json::Result<Vec<u8>> {
+    let mut summary = serde_json::to_value(period)?;
+    summary["checksum"] = checksum(&summary);
+    serde_json::to_vec(&summary)
+}
+
+/// Up to folder format 11 a summary had no checksum.
+fn parse_summary(bytes: &[u8]) -> Option<Period> {
+    let mut summary: serde_json::Value = serde_json::from_slice(bytes).ok()?;
+    if summary.as_object_mut()?.remove("checksum").is_some_and(|stored| stored != checksum(&summary)) {
+        tracing::error!(file = SUMMARY, "a file is damaged");
+        return None;
+    }
+    serde_json::from_value(summary).ok()
+}
+
+fn checksum(summary: &serde_json::Value) -> serde_json::Value {
+    blake3::hash(summary.to_string().as_bytes()).to_string().into()
+}
+
 #[derive(Clone, Serialize, ToSchema)]
 #[schema(as = PeriodJob)]
 struct Job {
@@ -275,10 +296,10 @@ impl Shelf {
         let mut periods = Vec::new();
         for entry in fs::read_dir(&self.folder).into_iter().flatten() {
             let dir = entry?.path();
-            // One whose summary is lost is exported again, as a part of the next.
+            // One whose summary is lost or damaged is exported again, as a part of the next.
             if !dir.ends_with(DRAFT)
                 && let Ok(summary) = fs::read(dir.join(SUMMARY))
-                && let Ok(period) = serde_json::from_slice(&summary)
+                && let Some(period) = parse_summary(&summary)
             {
                 periods.push(Period { has_files: dir.join(EVIDENCE).exists(), ..period });
             }
@@ -294,7 +315,7 @@ impl Shelf {
         let period =
             Period { first, last, hash, handover, time: now(), payments_hash, postings, money, has_files: true };
         let mut file = files::create(draft, SUMMARY)?;
-        file.write_all(&serde_json::to_vec(&period).map_err(io::Error::from)?)?;
+        file.write_all(&summary_bytes(&period).map_err(io::Error::from)?)?;
         file.sync_all()?;
         File::open(draft)?.sync_all()?;
         // A period that ends there already has been voided, or has lost its summary.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, ClosingInstruction, Domain, Hash, Network, Signature};
 use kestrel_light::Destination;
-use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_store::{Disk, ValueFile};
 use kestrel_sync::{Meter, Peer, Timer};
 
 use crate::message::closing::{ClosingMessage, MOST_A_PAGE, OrdersPage, OrdersQuestion};
@@ -196,15 +196,8 @@ fn next_hop<D>(cx: &Context<D>) -> Option<Peer> {
 
 /// Says whether there was room.
 fn save_loss<D: Disk>(cx: &mut Context<D>) -> bool {
-    let Ok((mut log, _)) = RecordLog::open::<bool>(&mut cx.disk, LOST_FILE.into()) else { return false };
-    match log.replace(&mut cx.disk, &[true]) {
-        Ok(()) => true,
-        Err(ReplaceError::Harmless(_)) => false,
-        Err(ReplaceError::Fatal(error)) => {
-            cx.note_sync(Err(error));
-            false
-        }
-    }
+    let written = ValueFile::named(LOST_FILE).write(&mut cx.disk, &true);
+    cx.note_written(written)
 }
 
 /// The agency must have signed each order too, so that a thief of the ledger's key can plant none.

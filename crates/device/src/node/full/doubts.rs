@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
-use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, File, Stored, ValueFile};
 use kestrel_sync::Timer;
 use kestrel_wallet::full::Lag;
 
@@ -32,27 +32,32 @@ pub(super) struct DoubtsFile {
     has_marker: bool,
 }
 
-fn read(disk: &mut impl Disk) -> Result<Option<(Disputes, InDoubt)>, Error> {
-    let mut records = RecordLog::read(disk, FILE)?;
-    if records.format > LAST_COUNTED_FORMAT {
-        return Ok(records.sound.pop());
+fn read(disk: &mut impl Disk) -> Stored<(Disputes, InDoubt)> {
+    let file = ValueFile::named(FILE);
+    if file.format(disk) > LAST_COUNTED_FORMAT {
+        return file.read(disk);
     }
-    let counted = RecordLog::read::<(CountedDisputes, InDoubt)>(disk, FILE)?.sound.pop();
-    Ok(counted.map(|(disputes, in_doubt)| (disputes.into(), in_doubt)))
+    let counted = ValueFile::<(CountedDisputes, InDoubt)>::named(FILE).read(disk);
+    counted.map(|(disputes, in_doubt)| (disputes.into(), in_doubt))
 }
 
 impl DoubtsFile {
-    /// Gives a lattice the disputes of the last run. A file that cannot be read must not stop the start.
+    /// Gives a lattice the disputes of the last run. If any are lost, every provisional payment is in doubt, later ones too,
+    /// until the node has caught up with a peer.
     pub fn resume(disk: &mut impl Disk, lattice: &mut Lattice<impl BlockStore>) -> (Self, Lag) {
+        let stored = read(disk);
+        let has_marker = disk.names().is_ok_and(|names| names.iter().any(|name| name == UNSAVED));
+        let has_lost_any = has_marker || stored.is_damaged();
         let mut saved_doubts = None;
-        if let Ok(Some((disputes, in_doubt))) = read(disk) {
+        if let Some((disputes, in_doubt)) = stored.readable() {
             lattice.resume_disputes(disputes);
             saved_doubts = in_doubt;
         }
-        let has_marker = disk.names().is_ok_and(|names| names.iter().any(|name| name == UNSAVED));
-        // Any provisional payment may then have been in doubt.
-        let in_doubt = if has_marker { Some((Ref(0), Ref(u32::MAX))) } else { saved_doubts };
-        let lag = Lag::resumed(in_doubt.map(|(first, end)| (first, end.min(Ref(lattice.len())))));
+        let lag = if has_lost_any || saved_doubts == Some(Lag::EVERY_BLOCK) {
+            Lag::resumed(Some(Lag::EVERY_BLOCK))
+        } else {
+            Lag::resumed(saved_doubts.map(|(first, end)| (first, end.min(Ref(lattice.len())))))
+        };
         let (saved, additions) = ((lattice.dispute_revision(), saved_doubts), lattice.disputes().additions);
         (Self { saved, additions, has_marker, written_at: None }, lag)
     }
@@ -105,14 +110,10 @@ impl<D: Disk> Full<D> {
             return;
         }
         file.written_at = Some(cx.clock.now());
-        let Ok((mut log, _)) = RecordLog::open::<(Disputes, InDoubt)>(&mut cx.disk, FILE.to_owned()) else { return };
-        match log.replace(&mut cx.disk, &[(self.lattice.disputes(), doubts.1)]) {
-            Ok(()) => {
-                (file.saved, file.additions) = (doubts, additions);
-                file.remove_marker(&mut cx.disk);
-            }
-            Err(ReplaceError::Harmless(_)) => cx.clock.wake_after(Timer::Retry),
-            Err(ReplaceError::Fatal(error)) => cx.note_sync(Err(error)),
+        let written = ValueFile::named(FILE).write(&mut cx.disk, &(self.lattice.disputes(), doubts.1));
+        if cx.note_written(written) {
+            (file.saved, file.additions) = (doubts, additions);
+            file.remove_marker(&mut cx.disk);
         }
     }
 }

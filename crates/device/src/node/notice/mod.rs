@@ -9,10 +9,9 @@
 mod signed;
 
 use std::collections::BTreeMap;
-use std::io;
 
-use kestrel_store::{Disk, RecordLog, ReplaceError};
-use kestrel_sync::{Peer, Timer};
+use kestrel_store::{Disk, ValueFile};
+use kestrel_sync::Peer;
 use kestrel_wallet::Refusal;
 use serde::{Deserialize, Serialize};
 pub use signed::{LONGEST_TEXT, LastDay, SignedNotice, Terms, Version};
@@ -53,7 +52,7 @@ struct Link {
 impl Notices {
     /// A damaged file is no error, since any neighbour gives the notice back.
     pub fn read(disk: &mut impl Disk, network: &kestrel_lattice::Network) -> Self {
-        let stored = RecordLog::read::<Stored>(disk, NOTICE_FILE).ok().and_then(|mut records| records.sound.pop());
+        let stored = ValueFile::<Stored>::named(NOTICE_FILE).read(disk).readable();
         Self { stored: stored.filter(|stored| stored.notice.is_authentic(network)), ..Self::default() }
     }
 
@@ -63,20 +62,6 @@ impl Notices {
 
     fn version(&self) -> Option<Version> {
         self.stored.as_ref().map(|stored| stored.notice.version())
-    }
-
-    /// It stays unsaved if the disk is full.
-    fn save(&mut self, disk: &mut impl Disk) -> io::Result<()> {
-        let Ok(mut log) = RecordLog::open::<Stored>(disk, NOTICE_FILE.to_owned()).map(|(log, _)| log) else {
-            disk.remove(NOTICE_FILE);
-            return Ok(());
-        };
-        match log.replace(disk, self.stored.as_slice()) {
-            Ok(()) => self.is_unsaved = false,
-            Err(ReplaceError::Harmless(_)) => {}
-            Err(ReplaceError::Fatal(error)) => return Err(error),
-        }
-        Ok(())
     }
 }
 
@@ -187,12 +172,11 @@ impl<D: Disk> Node<D> {
             self.notices.is_unsaved |= *passed != latest;
             *passed = latest;
         }
-        if self.notices.is_unsaved {
-            let saved = self.notices.save(&mut cx.disk);
-            cx.note_sync(saved);
-        }
-        if self.notices.is_unsaved {
-            cx.clock.wake_after(Timer::Retry);
+        if self.notices.is_unsaved
+            && let Some(stored) = &self.notices.stored
+        {
+            let written = ValueFile::named(NOTICE_FILE).write(&mut cx.disk, stored);
+            self.notices.is_unsaved = !cx.note_written(written);
         }
     }
 }

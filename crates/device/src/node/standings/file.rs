@@ -5,7 +5,7 @@ use std::io;
 
 use kestrel_lattice::{Address, Network};
 use kestrel_proof::{AccountStanding, Standings};
-use kestrel_store::{Disk, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, File, ListFile, Written};
 
 use crate::message::standing::{KeyTag, key_tag};
 
@@ -17,7 +17,7 @@ const SPARE_RECORDS: usize = 256;
 type Record = (KeyTag, AccountStanding);
 
 pub(crate) struct StandingsFile<F> {
-    log: Option<RecordLog<F>>,
+    file: ListFile<Record, F>,
     records: usize,
     /// The accounts whose latest standing it lacks.
     unsaved: BTreeSet<Address>,
@@ -26,8 +26,8 @@ pub(crate) struct StandingsFile<F> {
 impl<F: File> StandingsFile<F> {
     /// Reads the standings that this ledger key has signed.
     pub fn open(disk: &mut impl Disk<File = F>, key: KeyTag) -> (Self, Vec<AccountStanding>) {
-        let records = RecordLog::read::<Record>(disk, STANDINGS_FILE).map(|read| read.sound).unwrap_or_default();
-        let file = Self { log: None, records: records.len(), unsaved: BTreeSet::new() };
+        let records = ListFile::<Record, F>::read(disk, STANDINGS_FILE).readable().unwrap_or_default();
+        let file = Self { file: ListFile::named(STANDINGS_FILE), records: records.len(), unsaved: BTreeSet::new() };
         (file, records.into_iter().filter(|(tag, _)| *tag == key).map(|(_, standing)| standing).collect())
     }
 
@@ -40,26 +40,20 @@ impl<F: File> StandingsFile<F> {
         if self.unsaved.is_empty() {
             return Ok(());
         }
-        if self.log.is_none() {
-            self.log = RecordLog::open::<Record>(disk, STANDINGS_FILE.into()).ok().map(|(log, _)| log);
-        }
-        let (Some(log), key) = (&mut self.log, key_tag(network)) else { return Ok(()) };
+        let key = key_tag(network);
         if self.records > 2 * standings.iter().len() + SPARE_RECORDS {
             let all = Vec::from_iter(standings.iter().map(|standing| (key, standing)));
-            // After a harmless error, the old file goes on growing for as long again.
+            // With no room for it, the old file goes on growing for as long again.
             self.records = all.len();
-            match log.replace(disk, &all) {
-                Ok(()) => self.unsaved.clear(),
-                Err(ReplaceError::Harmless(_)) => {}
-                Err(ReplaceError::Fatal(error)) => return Err(error),
+            if self.file.replace(disk, &all)? == Written::Done {
+                self.unsaved.clear();
             }
         }
         let new = Vec::from_iter(self.unsaved.iter().filter_map(|account| Some((key, standings.get(account)?))));
-        if log.append(&new).is_err() {
-            return Ok(());
+        if self.file.commit(disk, &new)? == Written::Done {
+            self.records += new.len();
+            self.unsaved.clear();
         }
-        self.records += new.len();
-        self.unsaved.clear();
-        log.sync()
+        Ok(())
     }
 }

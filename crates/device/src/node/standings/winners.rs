@@ -111,9 +111,9 @@ impl<D: Disk> WinnerService<D> {
             if !stored.stands(role.network()) || !role.named_winners().is_news(role.network(), &stored.batch) {
                 continue;
             }
-            if !self.file.append(&mut cx.disk, &stored) {
+            let written = self.file.append(&mut cx.disk, &stored);
+            if !cx.note_written(written) {
                 self.unwritten.insert(hash, (ledger, stored.batch, from));
-                cx.clock.wake_after(Timer::Retry);
                 break;
             }
             let batch = stored.batch;

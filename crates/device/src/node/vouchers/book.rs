@@ -5,7 +5,7 @@
 use std::io;
 
 use kestrel_lattice::{Address, Enrolment};
-use kestrel_store::{Disk, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, File, ListFile};
 
 /// The file of vouchers.
 pub const VOUCHERS_FILE: &str = "vouchers.log";
@@ -14,16 +14,15 @@ const MOST_VOUCHERS: usize = 512;
 const KEPT_VOUCHERS: usize = 384;
 
 pub(super) struct VoucherBook<F> {
-    /// It is opened for the first new voucher.
-    log: Option<RecordLog<F>>,
+    file: ListFile<Enrolment, F>,
     /// Oldest first.
     vouchers: Vec<Enrolment>,
 }
 
 impl<F: File> VoucherBook<F> {
     pub fn read(disk: &mut impl Disk<File = F>) -> Self {
-        let vouchers = RecordLog::read(disk, VOUCHERS_FILE).map(|records| records.sound).unwrap_or_default();
-        Self { log: None, vouchers }
+        let vouchers = ListFile::read(disk, VOUCHERS_FILE).readable().unwrap_or_default();
+        Self { file: ListFile::named(VOUCHERS_FILE), vouchers }
     }
 
     pub fn get(&self, account: &Address) -> Option<&Enrolment> {
@@ -35,21 +34,14 @@ impl<F: File> VoucherBook<F> {
         if self.vouchers.iter().any(|kept| kept.key == voucher.key) {
             return Ok(());
         }
-        if self.log.is_none() {
-            self.log = RecordLog::open::<Enrolment>(disk, VOUCHERS_FILE.into()).ok().map(|(log, _)| log);
-        }
-        if let Some(log) = &mut self.log {
-            _ = log.append(&[&voucher]);
-        }
+        _ = self.file.append(disk, &[&voucher])?;
         self.vouchers.push(voucher);
         if self.vouchers.len() <= MOST_VOUCHERS {
             return Ok(());
         }
         self.vouchers.drain(..self.vouchers.len() - KEPT_VOUCHERS);
-        match self.log.as_mut().map(|log| log.replace(disk, &self.vouchers)) {
-            Some(Err(ReplaceError::Fatal(error))) => Err(error),
-            _ => Ok(()),
-        }
+        _ = self.file.replace(disk, &self.vouchers)?;
+        Ok(())
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Error, File, ListFile};
 use kestrel_wallet::order_tag::OrderTag;
 
 /// The file of order tags.
@@ -19,19 +19,15 @@ const KEPT_TAGS: usize = 6144;
 const RECENT_TAGS: usize = 1024;
 
 pub(super) struct TagBook<F> {
-    /// A device that has never had a tag has no file for them.
-    log: Option<RecordLog<F>>,
+    file: ListFile<(u64, OrderTag), F>,
     /// Oldest first, each with the address prefix of its payer.
     tags: Vec<(u64, OrderTag)>,
 }
 
 impl<F: File> TagBook<F> {
     pub fn open(disk: &mut impl Disk<File = F>) -> Result<Self, Error> {
-        if !disk.names()?.iter().any(|name| name == ORDER_TAGS_FILE) {
-            return Ok(Self { log: None, tags: Vec::new() });
-        }
-        let (log, tags) = RecordLog::open(disk, ORDER_TAGS_FILE.into())?;
-        Ok(Self { log: Some(log), tags })
+        let (file, stored) = ListFile::open(disk, ORDER_TAGS_FILE)?;
+        Ok(Self { file, tags: stored.readable().unwrap_or_default() })
     }
 
     pub fn tags(&self) -> impl Iterator<Item = &OrderTag> {
@@ -59,18 +55,11 @@ impl<F: File> TagBook<F> {
             return Ok(());
         }
         self.tags.extend(&new);
-        let is_overfull = self.tags.len() > MOST_TAGS;
-        if is_overfull {
+        if self.tags.len() > MOST_TAGS {
             self.trim();
-        }
-        if self.log.is_none() {
-            self.log = RecordLog::open::<(u64, OrderTag)>(disk, ORDER_TAGS_FILE.into()).ok().map(|(log, _)| log);
-        }
-        let Some(log) = &mut self.log else { return Ok(()) };
-        if !is_overfull {
-            _ = log.append(&new);
-        } else if let Err(ReplaceError::Fatal(error)) = log.replace(disk, &self.tags) {
-            return Err(error);
+            _ = self.file.replace(disk, &self.tags)?;
+        } else {
+            _ = self.file.append(disk, &new)?;
         }
         Ok(())
     }
