@@ -30,6 +30,7 @@ These twelve decisions shape everything else.
 | | [the-ledger-never-guesses](the-ledger-never-guesses.md) | Arrears give no cheat's hour, gateways keep the roster, and a second process asks before it denies. |
 | | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [named-winners](named-winners.md) | The ledger signs each fork's winner, so that a rival is dead without the history. |
+| | [small-files](small-files.md) | Every small file reads as absent, a value or damaged, and a value is written twice. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
 | | [refunds](refunds.md) | A refund names its sale, which is also its order key. The client names the days of the takings. |
 | | [optional-fields](optional-fields.md) | A send can have an order tag and a due date, and pays for them only if it does. |

@@ -1,29 +1,17 @@
 #!/usr/bin/env python3
 """A small file is damaged, or its disk refuses a write."""
 
-import subprocess
 import time
 from pathlib import Path
 
-import rigs
 from rigs.cases import case, main
 from rigs.console import funded_phones
+from rigs.old_release import stopped_mesh
 from rigs.programme import Programme
+from rigs.quota import start_under_quota
 from rigs.sales import show_request, till, tills_advice
 from rigs.waiting import need, poll
-from rigs.world import Mesh, Phone, running, settled
-
-
-def start_under_quota(mesh: Mesh, node: Phone) -> Path:
-    """Starts a node whose disk is full for as long as the returned file exists."""
-    library, source = mesh.folder / "no_growth.so", Path(rigs.__file__).with_name("no_growth.c")
-    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
-    node.binary.write_text(node.binary.read_text().replace('LD_PRELOAD="', f'LD_PRELOAD="{library} '))
-    node.keeps_guard = True
-    node.start()
-    node.ready()
-    need(node.money, "balance")
-    return Path(f"{node.data}.full")
+from rigs.world import running, settled
 
 
 @case
@@ -58,8 +46,9 @@ def count_twice(binary: Path, fault: str | None) -> tuple[bool, str]:
         full = start_under_quota(mesh, stall)
         for key in ("rice", "oil"):
             till(stall, key, 500)
-        sale = payer.pay(stall, 500)
+        sale = payer.pay(stall, 500, words="Two kilos")
         stall.see_final(sale)
+        need(lambda: stall.entry(sale).get("note"), "note")
         settled(stall)
         time.sleep(3)
 
@@ -73,10 +62,10 @@ def count_twice(binary: Path, fault: str | None) -> tuple[bool, str]:
         stall.stop()
         full.unlink(missing_ok=True)
         if fault == "damage":
-            notes = stall.data / f"notes-{stall.address}.log"
-            damaged = bytearray(notes.read_bytes())
-            damaged[-10] ^= 1
-            notes.write_bytes(damaged)
+            for log in (stall.data / f"{name}-{stall.address}.log" for name in ("notes", "wallet")):
+                damaged = bytearray(log.read_bytes())
+                damaged[-10] ^= 1
+                log.write_bytes(damaged)
         stall.start()
         stall.ready()
         oil = count_for("oil")
@@ -92,7 +81,7 @@ def full_disk_lets_one_payment_answer_two_requests(binary: Path, trigger: bool) 
 
 @case
 def flipped_bit_lets_one_payment_answer_two_requests(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """With the trigger one bit of her notes' log flips while the node is stopped."""
+    """With the trigger one bit flips in her notes' log, and one in her wallet log, while the node is stopped."""
     return count_twice(binary, "damage" if trigger else None)
 
 
@@ -122,6 +111,33 @@ def flipped_bit_raises_a_stalls_limit(binary: Path, trigger: bool) -> tuple[bool
             advice == "risky",
             f"her limit is {wallet['limit']} ({wallet['limit_origin']}), and the advice is {advice}",
         )
+
+
+@case
+def small_files_of_format_11_open_whole(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """None is called damaged. With the trigger the notes, which had the answers, are lost after the first start."""
+    with stopped_mesh(binary, "small-files-7fb22dc0", 1799600839) as mesh:
+        gateway, stall = mesh["G s"]
+        gateway.start()
+        stall.start()
+        stall.ready()
+        (sale,) = need(lambda: till(stall, "rice", 500).get("payments"), "sale")
+        stall.stop()
+        if trigger:
+            (stall.data / f"notes-{stall.address}.log").unlink()
+        stall.start()
+        stall.ready()
+        seen = [
+            sale["note"]["words"],
+            till(stall, "rice", 500)["paid"],
+            stall.ask("requests/oil/answer", {"id": sale["id"]}, method="PUT")[0],
+            stall.call("wallet")["limit"],
+            stall.call("page-storage")["entries"],
+            [stall.ask("wallet/unlock", {"pin": pin})[0] for pin in ("0000", "2468")],
+            any("damaged" in Path(f"{node.data}.log").read_text() for node in (gateway, stall)),
+            all(Path(f"{stall.keys}/4.key.{it}").read_bytes().startswith(b"checksum") for it in ("limit", "callers")),
+        ]
+        return seen == ["Two kilos", 500, 409, 700, {"name": "Amina"}, [403, 200], False, True], str(seen)
 
 
 if __name__ == "__main__":

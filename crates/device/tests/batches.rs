@@ -212,17 +212,17 @@ fn a_stall_on_an_old_disk_does_not_take_an_accepted_payment_for_a_new_one() {
 
         let name = RequestName::of_key(b"second sale");
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(name);
+        mesh[STALL].open_request(name).unwrap();
         let note = Note { send, payee: mesh.address(STALL), request: Some(name), time: 0, words: Default::default() };
         mesh[payer].send_note(note);
         mesh.join(payer, STALL);
         mesh.within(30, |mesh| mesh.is_claimed(STALL, &send));
         assert_eq!(advice(&mut mesh, &send), Advice::Risky, "{kinds}");
-        assert!(!mesh[STALL].answer_request(name, &send), "{kinds}");
+        assert!(!mesh[STALL].answer_request(name, &send).unwrap(), "{kinds}");
 
         let honest = buy(&mut mesh, other, 5);
         assert_eq!(advice(&mut mesh, &honest), Advice::Accept, "{kinds}");
-        assert!(mesh[STALL].answer_request(name, &honest), "{kinds}");
+        assert!(mesh[STALL].answer_request(name, &honest).unwrap(), "{kinds}");
     }
 }
 
@@ -278,7 +278,7 @@ fn sale_across_a_restart(kinds: &str, is_by_day: bool) -> (Advice, bool) {
     let (order, day) = (mesh.order(STALL, 30), mesh[STALL].day_to_offer().unwrap());
     let name = RequestName::of_key(b"sale");
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(name);
+    mesh[STALL].open_request(name).unwrap();
     if is_by_day {
         mesh[payer].note_offered_day(order.to, name, day);
     }
@@ -286,12 +286,12 @@ fn sale_across_a_restart(kinds: &str, is_by_day: bool) -> (Advice, bool) {
     mesh.chain(&[payer, STALL, other]);
     mesh.within(130, |mesh| mesh[STALL].may_sign());
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(name);
+    mesh[STALL].open_request(name).unwrap();
     mesh.wait(1);
     mesh.within(70, |mesh| mesh[payer].pay_request(&order, None, Some(name)).is_ok());
     let send = mesh[payer].pay(&order).unwrap();
     mesh.within(30, |mesh| mesh.is_claimed(STALL, &send));
-    (advice(&mut mesh, &send), mesh[STALL].answer_request(name, &send))
+    (advice(&mut mesh, &send), mesh[STALL].answer_request(name, &send).unwrap())
 }
 
 /// It stays Risky, since the stall cannot tell this from an old disk: see `journal/day-clock.md`.
@@ -314,7 +314,7 @@ fn a_disk_from_while_a_request_was_open_does_not_serve_its_payment_again() {
         let (order, day) = (mesh.order(STALL, 30), mesh[STALL].day_to_offer().unwrap());
         let name = RequestName::of_key(b"sale");
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(name);
+        mesh[STALL].open_request(name).unwrap();
         mesh[payer].note_offered_day(order.to, name, day);
         let disk = mesh.backup(STALL);
         mesh.within(6, |mesh| mesh[payer].pay_request(&order, None, Some(name)).is_ok());
@@ -329,7 +329,7 @@ fn a_disk_from_while_a_request_was_open_does_not_serve_its_payment_again() {
         mesh.chain(&[GATEWAY, STALL]);
         mesh.within(130, |mesh| mesh[STALL].may_sign());
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(name);
+        mesh[STALL].open_request(name).unwrap();
         mesh.join(payer, STALL);
         mesh.within(70, |mesh| mesh.is_claimed(STALL, &send));
         assert_eq!(advice(&mut mesh, &send), Advice::Risky, "{kinds}");

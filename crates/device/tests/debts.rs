@@ -698,18 +698,18 @@ fn sell_on_both_branches(mesh: &mut Mesh, second: &str) -> BlockId {
     mesh.join(PAYER, STALL);
     mesh.wait(10);
     rows(mesh, STALL);
-    names.into_iter().for_each(|name| _ = mesh[STALL].open_request(name));
+    names.into_iter().for_each(|name| _ = mesh[STALL].open_request(name).unwrap());
     let lost = pay_sale(mesh, "rice", 0);
     mesh.wait(10);
     rows(mesh, STALL);
-    assert!(mesh[STALL].answer_request(names[0], &lost));
+    assert!(mesh[STALL].answer_request(names[0], &lost).unwrap());
 
     restore_in_town(mesh, MemoryDisk::default());
     let rival = pay_sale(mesh, second, 1);
     mesh.within(30, |mesh| mesh.is_final(PAYER, &rival));
     hamlet_comes_to_town(mesh);
     rows(mesh, STALL);
-    assert!(mesh[STALL].answer_request(names[1], &rival));
+    assert!(mesh[STALL].answer_request(names[1], &rival).unwrap());
     assert_eq!(arrears(mesh, PAYER), PRICE, "only a block that names the loser settles it");
     mesh[PAYER].decline_debt(&lost).unwrap();
     mesh.wait(30);
@@ -744,18 +744,18 @@ fn every_falsely_discharged_part_of_a_sale_stays_a_loss() {
         mesh.wait(10);
         rows(&mut mesh, STALL);
         let [rice, oil] = ["rice", "oil"].map(|key| RequestName::of_key(key.as_bytes()));
-        [rice, oil].into_iter().for_each(|name| _ = mesh[STALL].open_request(name));
+        [rice, oil].into_iter().for_each(|name| _ = mesh[STALL].open_request(name).unwrap());
         let lost = [0, 0].map(|later| pay_sale(&mut mesh, "rice", later));
         mesh.wait(10);
         rows(&mut mesh, STALL);
-        assert!(lost.iter().all(|part| mesh[STALL].answer_request(rice, part)));
+        assert!(lost.iter().all(|part| mesh[STALL].answer_request(rice, part).unwrap()));
 
         restore_in_town(&mut mesh, MemoryDisk::default());
         let rivals = [1, 1].map(|later| pay_sale(&mut mesh, "oil", later));
         mesh.within(30, |mesh| mesh.is_final(PAYER, &rivals[1]));
         hamlet_comes_to_town(&mut mesh);
         rows(&mut mesh, STALL);
-        assert!(rivals.iter().all(|part| mesh[STALL].answer_request(oil, part)));
+        assert!(rivals.iter().all(|part| mesh[STALL].answer_request(oil, part).unwrap()));
         mesh.meddle(|_, to, message| match message {
             Message::Note(_) | Message::Tags(_) if to == PAYER => Vec::new(),
             _ => vec![message],
@@ -782,11 +782,11 @@ fn a_stall_counts_a_loss_once_though_the_payer_has_discharged_another_at_its_pri
         let lost = ["rice", "oil", "tea"].map(|key| {
             let request = RequestName::of_key(key.as_bytes());
             rows(&mut mesh, STALL);
-            mesh[STALL].open_request(request);
+            mesh[STALL].open_request(request).unwrap();
             let send = pay_sale(&mut mesh, key, 0);
             mesh.wait(10);
             rows(&mut mesh, STALL);
-            assert!(mesh[STALL].answer_request(request, &send));
+            assert!(mesh[STALL].answer_request(request, &send).unwrap());
             send
         });
         restore_in_town(&mut mesh, MemoryDisk::default());
@@ -794,7 +794,7 @@ fn a_stall_counts_a_loss_once_though_the_payer_has_discharged_another_at_its_pri
         pay_for_good(&mut mesh, PAYER, GATEWAY, BALANCE - PRICE - 1000);
         hamlet_comes_to_town(&mut mesh);
         rows(&mut mesh, STALL);
-        assert!(mesh[STALL].answer_request(RequestName::of_key(b"rice"), &retry));
+        assert!(mesh[STALL].answer_request(RequestName::of_key(b"rice"), &retry).unwrap());
         tap(&mut mesh, PAYER, &lost[1]).unwrap();
         mesh[PAYER].decline_debt(&lost[2]).unwrap();
         mesh.wait(60);

@@ -23,6 +23,7 @@ mod rig;
 mod roots;
 mod sales;
 mod serving;
+mod small_files;
 mod state_roots;
 mod stolen_ledger_key;
 mod transport;

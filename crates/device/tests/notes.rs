@@ -15,7 +15,11 @@ const PAYER: usize = 2;
 const STALL: usize = 3;
 
 fn pay_with_note(mesh: &mut Mesh) -> Note {
-    let send = mesh.pay(PAYER, STALL, 500);
+    pay_cents_with_note(mesh, 500)
+}
+
+fn pay_cents_with_note(mesh: &mut Mesh, cents: u64) -> Note {
+    let send = mesh.pay(PAYER, STALL, cents);
     let (request, words) = (Some(RequestName::of_key(b"first")), "أرز, 2 kg".to_owned().try_into().unwrap());
     let note = Note { send, payee: mesh.address(STALL), request, time: 60_007, words };
     mesh[PAYER].send_note(note.clone());
@@ -205,16 +209,19 @@ fn new_note_for_an_old_send_answers_no_new_request() {
         mesh.wait(2);
         let [first, second] = [&b"first"[..], b"second"].map(RequestName::of_key);
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(first);
+        mesh[STALL].open_request(first).unwrap();
         let (note, without_note) = (pay_with_note(&mut mesh), mesh.pay(PAYER, STALL, 500));
         mesh.within(10, |mesh| mesh.is_claimed(STALL, &note.send) && mesh.is_claimed(STALL, &without_note));
         while !mesh[STALL].review_history() {}
-        assert!(mesh[STALL].answer_request(first, &note.send));
+        assert!(mesh[STALL].answer_request(first, &note.send).unwrap());
 
-        mesh[STALL].open_request(second);
+        mesh[STALL].open_request(second).unwrap();
         for send in [note.send, without_note] {
             show_note(&mut mesh, Note { send, request: Some(second), ..note.clone() });
-            assert!(mesh[STALL].note(&send).is_some() && !mesh[STALL].answer_request(second, &send), "{kinds}");
+            assert!(
+                mesh[STALL].note(&send).is_some() && !mesh[STALL].answer_request(second, &send).unwrap(),
+                "{kinds}"
+            );
         }
         assert!(has_arrived(&mut mesh, &note));
         mesh.wait(1);
@@ -251,7 +258,7 @@ fn assert_old_send_answers_nothing_after(restart: impl Fn(&mut Mesh, MemoryDisk)
         // She opens the request before she meets the peers that have her receive.
         let request = RequestName::of_key(b"first");
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(request);
+        mesh[STALL].open_request(request).unwrap();
         mesh.join(PAYER, STALL);
         let replay =
             Note { send, payee: mesh.address(STALL), request: Some(request), time: 60_007, words: Default::default() };
@@ -259,14 +266,14 @@ fn assert_old_send_answers_nothing_after(restart: impl Fn(&mut Mesh, MemoryDisk)
             mesh.wait(1);
             show_note(&mut mesh, replay.clone());
             while !mesh[STALL].review_history() {}
-            assert!(!mesh[STALL].answer_request(request, &send), "{kinds}");
+            assert!(!mesh[STALL].answer_request(request, &send).unwrap(), "{kinds}");
         }
         assert!(has_arrived(&mut mesh, &replay), "{kinds}");
 
         let new = pay_with_note(&mut mesh);
         mesh.within(10, |mesh| mesh.is_claimed(STALL, &new.send));
         while !mesh[STALL].review_history() {}
-        assert!(mesh[STALL].answer_request(request, &new.send), "{kinds}: a new payment answers it");
+        assert!(mesh[STALL].answer_request(request, &new.send).unwrap(), "{kinds}: a new payment answers it");
     }
 }
 
@@ -288,12 +295,12 @@ fn old_rejected_payment_answers_no_new_request_after_an_old_disk() {
     mesh.within(200, |mesh| mesh[STALL].may_sign());
     let request = RequestName::of_key(b"first");
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(request);
+    mesh[STALL].open_request(request).unwrap();
     mesh.join(GATEWAY, STALL);
     mesh.within(30, |mesh| mesh[STALL].payment(&rejected).is_some_and(|it| it.is_final));
     while !mesh[STALL].review_history() {}
     assert!(mesh[STALL].incomes_for(request).iter().any(|income| income.id == rejected && income.is_since_opening));
-    assert!(!mesh[STALL].answer_request(request, &rejected));
+    assert!(!mesh[STALL].answer_request(request, &rejected).unwrap());
 }
 
 fn show_note(mesh: &mut Mesh, note: Note) {
@@ -368,17 +375,17 @@ fn a_request_takes_a_payment_that_came_while_the_stall_was_off() {
         mesh.within(70, |mesh| mesh.is_claimed(STALL, &earlier.send));
         let [first, second] = [&b"first"[..], b"second"].map(RequestName::of_key);
         while !mesh[STALL].review_history() {}
-        mesh[STALL].open_request(first);
+        mesh[STALL].open_request(first).unwrap();
         mesh.cut_power(STALL);
         let note = pay_with_note(&mut mesh);
         mesh.join(PAYER, STALL);
         mesh.within(70, |mesh| mesh.is_claimed(STALL, &note.send) && has_arrived(mesh, &note));
 
         while !mesh[STALL].review_history() {}
-        assert!(!mesh[STALL].open_request(first) && !mesh[STALL].open_request(second));
-        assert!(!mesh[STALL].answer_request(first, &earlier.send), "{kinds}");
-        assert!(!mesh[STALL].answer_request(second, &note.send), "{kinds}");
-        assert!(mesh[STALL].answer_request(first, &note.send), "{kinds}");
+        assert!(!mesh[STALL].open_request(first).unwrap() && !mesh[STALL].open_request(second).unwrap());
+        assert!(!mesh[STALL].answer_request(first, &earlier.send).unwrap(), "{kinds}");
+        assert!(!mesh[STALL].answer_request(second, &note.send).unwrap(), "{kinds}");
+        assert!(mesh[STALL].answer_request(first, &note.send).unwrap(), "{kinds}");
     }
 }
 
@@ -389,7 +396,7 @@ fn can_count_by_hand_after_a_restart(is_old: bool) -> bool {
     mesh.join(PAYER, STALL);
     mesh.wait(2);
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(request);
+    mesh[STALL].open_request(request).unwrap();
     let old_disk = mesh.backup(STALL);
     mesh.meddle(move |from, _, message| if is_old && from == STALL { Vec::new() } else { vec![message] });
     let send = mesh.pay(PAYER, STALL, 500);
@@ -405,8 +412,8 @@ fn can_count_by_hand_after_a_restart(is_old: bool) -> bool {
     mesh.join(PAYER, STALL);
     mesh.within(200, |mesh| mesh[STALL].may_sign());
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(request);
-    mesh[STALL].answer_request(request, &send)
+    mesh[STALL].open_request(request).unwrap();
+    mesh[STALL].answer_request(request, &send).unwrap()
 }
 
 #[test]
@@ -426,16 +433,38 @@ fn a_request_finds_its_payment_behind_hundreds_of_other_requests_and_incomes() {
     mesh.wait(2);
     let request = RequestName::of_key(b"first");
     while !mesh[STALL].review_history() {}
-    mesh[STALL].open_request(request);
+    mesh[STALL].open_request(request).unwrap();
     let note = pay_with_note(&mut mesh);
     for other in 0..640_u32 {
-        mesh[STALL].open_request(RequestName::of_key(&other.to_le_bytes()));
+        mesh[STALL].open_request(RequestName::of_key(&other.to_le_bytes())).unwrap();
     }
     let others = Vec::from_iter((0..500).map(|_| mesh.pay(PAYER, STALL, 1)));
     mesh.within(120, |mesh| mesh.is_claimed(STALL, others.last().unwrap()));
     while !mesh[STALL].review_history() {}
     assert_eq!(mesh[STALL].incomes_for(request).iter().filter(|income| income.is_since_opening).count(), 501);
-    assert!(mesh[STALL].answer_request(request, &note.send));
+    assert!(mesh[STALL].answer_request(request, &note.send).unwrap());
+}
+
+#[test]
+fn full_stall_keeps_her_notes_while_she_runs_as_a_light_wallet() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+    mesh.wait(5);
+    let mut notes = Vec::new();
+    for (payments, changes_role) in [(1530, false), (20, true), (0, true)] {
+        if changes_role {
+            mesh[STALL].sync().unwrap();
+            mesh.change_role(STALL);
+            mesh.join(PAYER, STALL);
+            mesh.within(200, |mesh| mesh[STALL].may_sign());
+        }
+        for _ in 0..payments {
+            notes.push(pay_cents_with_note(&mut mesh, 1));
+            mesh.within(60, |mesh| has_arrived(mesh, notes.last().unwrap()));
+        }
+        mesh.wait(60);
+    }
+    assert_eq!(notes.iter().filter(|note| has_arrived(&mut mesh, note)).count(), 1550);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_device::notice::{LastDay, NOTICE_FILE, SignedNotice, Terms};
 use kestrel_device::{Message, NoticeMessage};
 use kestrel_lattice::BlockId;
-use kestrel_store::Disk;
+use kestrel_store::{Disk, File};
 use kestrel_wallet::Refusal;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
@@ -196,6 +196,10 @@ fn it_is_written_once_a_full_disk_has_room_and_a_damaged_file_is_replaced() {
 
     let mut damaged = mesh.backup(STALL);
     damaged.overwrite(NOTICE_FILE, 30, b"damage").unwrap();
+    mesh.start_from(STALL, damaged.copy());
+    assert_eq!(serial(&mesh, STALL), Some(1), "the second copy is sound");
+    let len = damaged.open(NOTICE_FILE).unwrap().bytes().len();
+    damaged.overwrite(NOTICE_FILE, len - 30, b"damage").unwrap();
     mesh.start_from(STALL, damaged);
     assert_eq!(serial(&mesh, STALL), None);
     give(&mut mesh, PAYER, 1, None);

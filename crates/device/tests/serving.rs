@@ -55,7 +55,7 @@ fn one_screen_is_told_to_hand_over_and_a_request_takes_only_later_payments_whate
                 2 | 3 => sends.push(sell(&mut mesh)),
                 4 | 5 => {
                     let name = RequestName::of_key(&step.to_le_bytes());
-                    mesh[STALL].open_request(name);
+                    mesh[STALL].open_request(name).unwrap();
                     requests.push((name, sends.len()));
                 }
                 6 | 7 => {

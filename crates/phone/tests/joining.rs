@@ -118,3 +118,24 @@ async fn a_pin_allows_one_payment_and_guessing_it_is_slow() -> Result<()> {
     assert!(!phone.has_pin());
     Ok(())
 }
+
+#[tokio::test]
+async fn flipped_bit_in_the_count_of_wrong_pins_allows_no_guess_until_the_phrase_is_given() -> Result<()> {
+    let (village, key, folder) = (Village::new()?, NewKey::generate(), tempfile::tempdir()?);
+    let (agency, mut applicant, file) = (village.start_agency().await?, confirmed(&key), folder.path().join("pin"));
+    let config = Config { pin_file: Some(file.clone()), ..village.enrol() };
+    applicant.accept(&config.network, voucher(&agency, &applicant).await)?;
+    let config = Config { identity: applicant.identity().clone(), ..config };
+    let running = village.switch_on(1, applicant.open(config.clone())?)?;
+    running.phone().set_pin(PinAuthority::Pin(String::new()), Some("2468".into())).await?;
+    assert_eq!(refusal(running.phone().unlock("0000".into()).await), Some(PinRefusal::Wrong));
+    running.stop().await?;
+    std::fs::write(&file, std::fs::read_to_string(&file)?.replace("1 $argon2", "0 $argon2"))?;
+
+    let running = village.switch_on(1, Recovered::open(config)?)?;
+    let phone = running.phone();
+    assert_eq!(refusal(phone.unlock("1111".into()).await), Some(PinRefusal::Damaged));
+    phone.set_pin(PinAuthority::Phrase(key.phrase().join(" ")), Some("1357".into())).await?;
+    assert_eq!(refusal(phone.unlock("1357".into()).await), None);
+    Ok(())
+}

@@ -13,7 +13,7 @@ use kestrel_lattice::{Address, Amount, Block, BlockId, Hash, Signed, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::advice::{Doubt, Nearby};
-use crate::note::Sale;
+use crate::note::{RequestName, Sale};
 use crate::{Arrived, ChainState, Payment, Served};
 
 /// One entry of the wallet log.
@@ -78,6 +78,8 @@ pub enum LogEntry {
     LostUnclaimed(BlockId, Loss),
     /// She has read a request that leaves the amount to her.
     AskedAny(Sale),
+    /// A payment to her counts towards this request of hers, and so towards no other. It is synced before a client is told.
+    Answered(BlockId, RequestName),
 }
 
 /// A payment that the owner has counted on, and that is rejected for good.

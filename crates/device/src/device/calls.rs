@@ -147,10 +147,10 @@ forward! {
     fn is_owner_closed(&self) -> bool = wallet(node);
 
     // wallet/requests
-    fn open_request(&mut self, name: RequestName) -> bool = wallet(node, cx);
-    fn open_sale(&mut self, sale: TillSale) -> bool = wallet(node, cx);
+    fn open_request(&mut self, name: RequestName) -> Result<bool, Refusal> = wallet(node, cx);
+    fn open_sale(&mut self, sale: TillSale) -> Result<bool, Refusal> = wallet(node, cx);
     fn incomes_for(&self, request: RequestName) -> Vec<Income> = wallet(node);
-    fn answer_request(&mut self, request: RequestName, send: &BlockId) -> bool = wallet(node, cx);
+    fn answer_request(&mut self, request: RequestName, send: &BlockId) -> Result<bool, Refusal> = wallet(node, cx);
     fn answered(&self, send: &BlockId) -> Option<RequestName> = wallet();
     fn answers_to(&self, request: RequestName) -> Vec<BlockId> = wallet();
     fn note(&self, send: &BlockId) -> Option<&Note> = wallet();

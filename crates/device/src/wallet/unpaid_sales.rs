@@ -147,7 +147,7 @@ impl<D: Disk> Wallet<D> {
             let Some(payment) = view.listed(number) else { continue };
             let send = view.id_of(number);
             let is_owed = entries[&number].state.owing.owed > 0;
-            if self.notes.answered(&send).is_none() && !(is_owed && self.has_order_secret(&send)) {
+            if self.answered(&send).is_none() && !(is_owed && self.has_order_secret(&send)) {
                 continue;
             }
             // A light wallet may have forgotten the repayment.
@@ -169,7 +169,7 @@ impl<D: Disk> Wallet<D> {
             let debtor = payment.repays.map_or(payment.payer, |repays| repays.send.account);
             if let Some(group) = groups.get_mut(&(debtor, face(&payment))) {
                 let id = view.id_of(*number);
-                group.push(Alike { id, payment, request: self.notes.answered(&id) });
+                group.push(Alike { id, payment, request: self.answered(&id) });
             }
         }
         groups

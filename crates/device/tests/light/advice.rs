@@ -166,7 +166,7 @@ fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_a
         let keys = [b"1", b"2"].map(|key| kestrel_wallet::note::RequestName::of_key(key));
         for key in keys {
             while !mesh[STALL].review_history() {}
-            assert!(!mesh[STALL].open_request(key));
+            assert!(!mesh[STALL].open_request(key).unwrap());
         }
         mesh.join(GATEWAY, STALL);
         mesh.within(60, |mesh| mesh.is_claimed(STALL, &old));
@@ -174,7 +174,8 @@ fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_a
         mesh.within(5, |mesh| mesh.is_claimed(STALL, &new));
 
         while !mesh[STALL].review_history() {}
-        let answers = [(0, old), (0, new), (1, new)].map(|(key, send)| mesh[STALL].answer_request(keys[key], &send));
+        let answers =
+            [(0, old), (0, new), (1, new)].map(|(key, send)| mesh[STALL].answer_request(keys[key], &send).unwrap());
         assert_eq!(answers, [false, true, false], "{kinds}");
     }
 }

@@ -243,8 +243,7 @@ fn a_full_node_s_restart_ends_no_dispute() {
 }
 
 /// The disk has room for the payment, and none for the dispute (seed 8420102453).
-#[test]
-fn a_restart_ends_no_dispute_that_a_full_disk_has_refused() {
+fn dispute_that_a_full_disk_has_refused() -> (Mesh, BlockId) {
     let mut mesh = village_with_unanchored_backlog();
     let send = mesh.pay(PAYER, NODE, 49);
     mesh.within(70, |mesh| is_accepted(mesh, NODE, &send));
@@ -258,10 +257,29 @@ fn a_restart_ends_no_dispute_that_a_full_disk_has_refused() {
     mesh.within(20, |mesh| mesh[NODE].is_in_dispute(&send));
     mesh.cut_off(TOWN);
     mesh.disk(NODE).set_room(None);
+    (mesh, send)
+}
+
+#[test]
+fn a_restart_ends_no_dispute_that_a_full_disk_has_refused() {
+    let (mut mesh, send) = dispute_that_a_full_disk_has_refused();
     for _ in 0..2 {
         mesh.cut_power(NODE);
         mesh.join(NODE, PAYER);
         mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &send));
+    }
+}
+
+#[test]
+fn later_payments_are_doubted_too_after_a_full_disk_has_refused_a_dispute() {
+    let (mut mesh, _) = dispute_that_a_full_disk_has_refused();
+    for _ in 0..2 {
+        mesh.cut_power(NODE);
+        mesh.join(NODE, PAYER);
+        mesh.wait(10);
+        let later = mesh.pay(PAYER, NODE, 48);
+        mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &later));
+        assert!(mesh.is_applied(NODE, &later));
     }
 }
 

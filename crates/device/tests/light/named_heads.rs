@@ -64,7 +64,7 @@ fn begin_download_alone(mesh: &mut Mesh) {
 }
 
 /// The node has been paid with money that the town's backlog has spent, and that link has broken.
-fn village_with_spent_payment() -> (Mesh, BlockId) {
+pub fn village_with_spent_payment() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LFFlF");
     for node in [TOWN, NEIGHBOUR] {
         mesh.configure(node, Config { inline_bytes: 1024, ..Config::DEFAULT });

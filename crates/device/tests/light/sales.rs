@@ -43,7 +43,7 @@ fn the_gateway_proves_finality_to_a_stall_with_an_open_request_and_to_no_other()
         let mut mesh = village();
         stall_circuits(&mut mesh);
         if is_at_till {
-            mesh[STALL].open_request(RequestName::of_key(b"sale"));
+            mesh[STALL].open_request(RequestName::of_key(b"sale")).unwrap();
         }
         let send = pay_request(&mut mesh, STALL);
         mesh.wait(3);
@@ -63,7 +63,7 @@ fn the_check_of_a_sale_gets_two_reports_however_much_else_changes() {
         }
         vec![message]
     });
-    mesh[STALL].open_request(RequestName::of_key(b"sale"));
+    mesh[STALL].open_request(RequestName::of_key(b"sale")).unwrap();
     let send = pay_request(&mut mesh, STALL);
     for _ in 0..10 {
         mesh.pay(GATEWAY, KIOSK, 1);

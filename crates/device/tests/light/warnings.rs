@@ -8,8 +8,8 @@ use kestrel_wallet::page::Limit;
 use super::catching_up::{finish_download, hold_up_download};
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
-const GATEWAY: usize = 1;
-const OWNER: usize = 2;
+pub const GATEWAY: usize = 1;
+pub const OWNER: usize = 2;
 /// A full node that has heard of nothing.
 const UNAWARE: usize = 3;
 /// A certified node that has the proof of the fork.
@@ -194,8 +194,7 @@ fn a_stand_in_knows_the_cheats_of_the_light_log() {
 }
 
 /// The cheat is planted in the stand-in's log, as a proof would leave him that the lattice cannot hold.
-#[test]
-fn a_cheat_whom_only_a_stand_in_knows_is_kept_on_going_back() {
+pub fn paid_by_a_cheat_whom_only_a_stand_in_knew() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGFFGl");
     go_over_to_stand_in(&mut mesh);
     mesh[OWNER].sync().unwrap();
@@ -215,6 +214,12 @@ fn a_cheat_whom_only_a_stand_in_knows_is_kept_on_going_back() {
     let send = mesh.town.send(CHEAT, OWNER, 50);
     give_branch(&mut mesh, GATEWAY, &send);
     mesh.cut_off(LEDGER);
+    (mesh, send)
+}
+
+#[test]
+fn a_cheat_whom_only_a_stand_in_knows_is_kept_on_going_back() {
+    let (mut mesh, send) = paid_by_a_cheat_whom_only_a_stand_in_knew();
     assert_stays_risky(&mut mesh, GATEWAY, &send);
 }
 

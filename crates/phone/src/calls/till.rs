@@ -7,6 +7,7 @@
 use kestrel_device::{Device, Income, Novelty, TillSale};
 use kestrel_lattice::{Amount, BlockId};
 use kestrel_store::Folder;
+use kestrel_wallet::Refusal;
 use kestrel_wallet::history::{Advice, Stage};
 use kestrel_wallet::note::RequestName;
 use serde::Serialize;
@@ -89,14 +90,14 @@ impl Phone {
     /// `open` opens the request, and says whether it was open.
     async fn follow_till<F>(&self, till: Till, open: F) -> Result<OpenRequest, Error>
     where
-        F: Fn(&mut Device<Folder>) -> bool + Send + 'static,
+        F: Fn(&mut Device<Folder>) -> Result<bool, Refusal> + Send + 'static,
     {
         let count = move |device: &mut Device<Folder>| {
-            let was_open = open(device);
-            till.count_named_payments(device);
-            (was_open, device.answers_to(till.name), till.uncounted(device))
+            let was_open = open(device)?;
+            till.count_named_payments(device)?;
+            Ok::<_, Refusal>((was_open, device.answers_to(till.name), till.uncounted(device)))
         };
-        let (was_open, answers, uncounted) = self.reviewed(count).await?;
+        let (was_open, answers, uncounted) = self.reviewed(count).await??;
         let describe = move |view: View<'_>| {
             let Counted { payments, paid, advice } = till.add_up(&view, &answers)?;
             let (mut arrivals, mut unchecked) = (Vec::new(), Vec::new());
@@ -115,7 +116,7 @@ impl Phone {
     /// Counts a new arrival towards a request that it does not name, once the owner knows that it is this customer's.
     pub async fn answer_request(&self, key: &[u8], send: BlockId) -> Result<(), Error> {
         let name = RequestName::of_key(key);
-        let is_answer = self.reviewed(move |device| device.answer_request(name, &send)).await?;
+        let is_answer = self.reviewed(move |device| device.answer_request(name, &send)).await??;
         if is_answer { Ok(()) } else { Err(Error::NotAnAnswer) }
     }
 }
@@ -199,12 +200,12 @@ impl Till {
     }
 
     /// Two customers may scan one code. The second payment is left uncounted, so that the next request points it out.
-    fn count_named_payments(self, device: &mut Device<Folder>) {
+    fn count_named_payments(self, device: &mut Device<Folder>) -> Result<(), Refusal> {
         let incomes = device.incomes_for(self.name);
         let counted = incomes.iter().filter(|income| income.answered == Some(self.name));
         if counted.clone().count() < device.answers_to(self.name).len() {
             // The history lacks a payment of this sale, so the sum is not known.
-            return;
+            return Ok(());
         }
         // A sale that was refused as a whole does not come back when its payment is repaid.
         let is_refused = counted.clone().any(|income| income.recovered.is_some() && self.is_reached_by(income.cents));
@@ -213,10 +214,11 @@ impl Till {
         let mut paid = self.paid_by(counted);
         for income in incomes.iter().filter(|income| is_meant(income) && income.answered.is_none()) {
             if income.novelty == Novelty::New && !self.is_reached_by(paid) {
-                device.answer_request(self.name, &income.id);
+                device.answer_request(self.name, &income.id)?;
                 paid = paid.saturating_add(self.paid_by([income]));
             }
         }
+        Ok(())
     }
 
     /// The payments that have answered no request, and may be this customer's. Oldest first.

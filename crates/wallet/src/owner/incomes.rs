@@ -1,6 +1,7 @@
-//! When each payment to the owner reached this disk, and whether a screen has told her to hand over goods for it.
+//! When each payment to the owner reached this disk, which request it has answered, and whether a screen has told her to
+//! hand over goods for it.
 //!
-//! Both are entries of her wallet log, so a restart, a change of role or another browser does not change the answer.
+//! All are entries of her wallet log, so a restart, a change of role or another browser does not change the answer.
 //! A payment with no arrival was already claimed when this log first saw it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use kestrel_lattice::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::Owner;
+use crate::note::RequestName;
 use crate::{Listing, LogEntry, View};
 
 /// How a payment to the owner first reached this disk.
@@ -48,6 +50,7 @@ pub(super) struct Incomes {
     unlogged: BTreeSet<BlockId>,
     next_number: u64,
     served: BTreeMap<BlockId, Served>,
+    answered: BTreeMap<BlockId, RequestName>,
 }
 
 impl Incomes {
@@ -59,6 +62,10 @@ impl Incomes {
 
     pub fn record_served(&mut self, send: BlockId, served: Served) {
         self.served.insert(send, served);
+    }
+
+    pub fn record_answer(&mut self, send: BlockId, request: RequestName) {
+        self.answered.insert(send, request);
     }
 
     pub fn unlogged(&self) -> impl Iterator<Item = LogEntry> {
@@ -93,6 +100,16 @@ impl Owner {
         self.incomes.served.get(send).copied()
     }
 
+    /// The request that each payment to her has answered.
+    pub fn answers(&self) -> &BTreeMap<BlockId, RequestName> {
+        &self.incomes.answered
+    }
+
+    /// Whether a send is her own, or her wallet log says that it has reached her. No store has a say in that.
+    pub fn has_logged_payment(&self, send: &BlockId) -> bool {
+        send.account == self.address || self.arrived(send).is_some() || self.own_claims.rank(send).is_some()
+    }
+
     /// Takes note of the sends that arrive now. [`Owner::unlogged_for_advice`] then has their entries.
     pub fn note_arrivals(&mut self, view: &dyn View, sends: &[BlockId], minute: Option<u32>, was_catching_up: bool) {
         for &send in sends {
@@ -114,7 +131,7 @@ impl Owner {
     /// Forgets the arrivals of the payments that she has neither claimed nor served, and that her store has dropped.
     /// A cheat can send her any number of those. The latest stays, so that no number is used twice.
     pub fn forget_dropped_arrivals(&mut self, view: &dyn View) {
-        let Incomes { arrived, unlogged, next_number, served } = &mut self.incomes;
+        let Incomes { arrived, unlogged, next_number, served, .. } = &mut self.incomes;
         arrived.retain(|send, arrived| {
             let has_mattered = self.own_claims.rank(send).is_some() || served.contains_key(send);
             has_mattered || arrived.number + 1 == *next_number || view.payment(send).is_some()

@@ -221,6 +221,7 @@ impl Owner {
             LogEntry::Doubt(send, doubt) => self.claims.doubts.record(send, doubt),
             LogEntry::Arrived(send, arrived) => self.incomes.record_arrival(send, arrived),
             LogEntry::Served(send, served) => self.incomes.record_served(send, served),
+            LogEntry::Answered(send, request) => self.incomes.record_answer(send, request),
             LogEntry::SalesForgotten(_) => self.losses.has_forgotten_sales = true,
             LogEntry::BatchLost(send) => _ = self.losses.lost_batches.insert(send),
             LogEntry::Batched(send) => {

@@ -78,7 +78,6 @@ fn summary_bytes(period: &Period) -> serde_json::Result<Vec<u8>> {
 fn parse_summary(bytes: &[u8]) -> Option<Period> {
     let mut summary: serde_json::Value = serde_json::from_slice(bytes).ok()?;
     if summary.as_object_mut()?.remove("checksum").is_some_and(|stored| stored != checksum(&summary)) {
-        tracing::error!(file = SUMMARY, "a file is damaged");
         return None;
     }
     serde_json::from_value(summary).ok()

@@ -36,6 +36,7 @@ pub struct Answer {
 #[utoipa::path(put, path = "/v1/requests/{key}", operation_id = "open_request", params(Opening), responses(
     (status = 200, description = "It is open", body = OpenRequest),
     (status = 422, description = "That is no amount, or with `will_serve` the key has over 128 bytes"),
+    (status = 507, description = "The disk is full, so it was not opened, or a payment could not be counted"),
 ))]
 pub async fn open(
     State(wallet): State<Arc<Wallet>>,
@@ -54,6 +55,7 @@ pub async fn open(
     (status = 200, description = "It is this request's", body = Answer),
     (status = 409, description = "It is not among the request's new arrivals"),
     (status = 422, description = "That is no block id"),
+    (status = 507, description = "The disk is full, and it was not counted"),
 ))]
 pub async fn answer(
     State(wallet): State<Arc<Wallet>>,

@@ -1,10 +1,10 @@
-//! The notes of the owner's payments, and the request that each payment to the owner has answered.
+//! The notes of the owner's payments.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Error, File, ListFile, Written};
 use kestrel_wallet::note::{RequestName, SignedNote};
 use serde::{Deserialize, Serialize};
 
@@ -32,17 +32,16 @@ pub(super) struct Entry {
     serial: u64,
     pub signed: Option<Box<SignedNote>>,
     pub delivery: Delivery,
+    /// Up to folder format 11, the request that the payment has answered. The wallet log now has that.
     pub answered: Option<RequestName>,
 }
 
-/// Says whether the entry of a payment, which may have answered a request, must be kept.
-pub(crate) trait IsNeeded: Fn(&BlockId, Option<RequestName>) -> bool {}
-impl<T: Fn(&BlockId, Option<RequestName>) -> bool> IsNeeded for T {}
+/// Says whether the entry of a payment must be kept.
+pub(crate) trait IsNeeded: Fn(&BlockId) -> bool {}
+impl<T: Fn(&BlockId) -> bool> IsNeeded for T {}
 
 pub(super) struct NoteBook<F> {
-    file_name: String,
-    /// A device that has never had a note has no file for them.
-    log: Option<RecordLog<F>>,
+    file: ListFile<(BlockId, Entry), F>,
     entries: BTreeMap<BlockId, Entry>,
     next_serial: u64,
     unwritten: Vec<BlockId>,
@@ -52,17 +51,12 @@ pub(super) struct NoteBook<F> {
 
 impl<F: File> NoteBook<F> {
     pub fn open(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
-        let file_name = format!("notes-{owner}.log");
-        let (mut log, mut entries) = (None, BTreeMap::<BlockId, Entry>::new());
-        if disk.names()?.contains(&file_name) {
-            let (mut opened, records) = RecordLog::open::<(BlockId, Entry)>(disk, file_name.clone())?;
-            // The last run may have stopped between writing a note and syncing it.
-            opened.sync()?;
-            entries.extend(records);
-            log = Some(opened);
-        }
-        let next_serial = entries.values().map(|entry| entry.serial + 1).max().unwrap_or(0);
-        Ok(Self { file_name, log, trim_at: next_trim(entries.len()), entries, next_serial, unwritten: Vec::new() })
+        let (file, stored) = ListFile::<(BlockId, Entry), F>::open(disk, format!("notes-{owner}.log"))?;
+        // A payment that has lost its note names no request, so no till counts it unasked.
+        let mut entries = BTreeMap::new();
+        entries.extend(stored.readable().unwrap_or_default());
+        let next_serial = entries.values().map(|entry: &Entry| entry.serial + 1).max().unwrap_or(0);
+        Ok(Self { file, trim_at: next_trim(entries.len()), entries, next_serial, unwritten: Vec::new() })
     }
 
     pub fn get(&self, send: &BlockId) -> Option<&Entry> {
@@ -76,6 +70,11 @@ impl<F: File> NoteBook<F> {
     /// The payments whose entries pass a test. One payer's are in their order.
     pub fn sends_where(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<BlockId> {
         self.entries.iter().filter(|(_, entry)| is_wanted(entry)).map(|(send, _)| *send).collect()
+    }
+
+    /// See [`Entry::answered`].
+    pub fn answers(&self) -> BTreeMap<BlockId, RequestName> {
+        self.entries.iter().filter_map(|(send, entry)| Some((*send, entry.answered?))).collect()
     }
 
     /// The entry of a payment, to be changed. The next [`NoteBook::commit`] writes it.
@@ -102,24 +101,20 @@ impl<F: File> NoteBook<F> {
             self.trim(is_needed);
         }
         let has_shrunk = self.entries.len() < len;
-        if self.log.is_none() {
-            self.log = RecordLog::open::<(BlockId, Entry)>(disk, self.file_name.clone()).ok().map(|(log, _)| log);
-        }
-        let Some(log) = &mut self.log else { return Ok(()) };
         let changed = Vec::from_iter(self.unwritten.iter().filter_map(|send| self.entries.get_key_value(send)));
-        if log.append(&changed).is_ok() {
-            log.sync()?;
+        if self.file.commit(disk, &changed)? == Written::Done {
             self.unwritten.clear();
         }
-        if has_shrunk && let Err(ReplaceError::Fatal(error)) = log.replace(disk, &Vec::from_iter(&self.entries)) {
-            return Err(error);
+        if has_shrunk {
+            // With no room for the shorter file, the longer one will do.
+            _ = self.file.replace(disk, &Vec::from_iter(&self.entries))?;
         }
         Ok(())
     }
 
     /// Anybody can sign notes for invented sends, and a light wallet forgets old payments.
     fn trim(&mut self, is_needed: impl IsNeeded) {
-        let spare = self.entries.iter().filter(|(send, entry)| !is_needed(send, entry.answered));
+        let spare = self.entries.iter().filter(|(send, _)| !is_needed(send));
         let mut spare = Vec::from_iter(spare.map(|(send, entry)| (entry.serial, *send)));
         spare.sort_unstable();
         for (_, send) in spare.iter().rev().skip(SPARE_ENTRIES) {
@@ -154,7 +149,7 @@ mod tests {
         let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
         for seq in 0..3000 {
             book.edit(send(seq));
-            book.commit(&mut disk, |send, _| send.seq < 10).unwrap();
+            book.commit(&mut disk, |send| send.seq < 10).unwrap();
             if seq % 100 == 99 {
                 book = NoteBook::open(&mut disk, &OWNER).unwrap();
             }
@@ -169,7 +164,7 @@ mod tests {
         let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
         for seq in 0..13_000 {
             book.edit(send(seq));
-            book.commit(&mut disk, |send, _| send.seq < seq).unwrap();
+            book.commit(&mut disk, |send| send.seq < seq).unwrap();
         }
         assert_eq!(NoteBook::open(&mut disk, &OWNER).unwrap().entries.len(), 13_000);
     }

@@ -6,7 +6,7 @@
 //! payment may be old if another disk has claimed it, or it is dated by a day which no request of this run has offered.
 //!
 //! The wallet log numbers each arrival, and a request records the next number when it is opened. So a restart does not
-//! change which payments are new to it.
+//! change which payments are new to it. The wallet log has each answer too, since no peer could give one back.
 
 mod open;
 mod serving;
@@ -14,10 +14,10 @@ mod serving;
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId, Day};
-use kestrel_store::{Disk, Error, File};
-use kestrel_wallet::View;
+use kestrel_store::{ACTIVE_LOG, Disk, Error, File};
 use kestrel_wallet::history::{Direction, Stage};
 use kestrel_wallet::note::{Note, RequestName, SignedNote};
+use kestrel_wallet::{LogEntry, Refusal, View};
 
 use self::open::OpenRequests;
 pub use self::open::TillSale;
@@ -33,6 +33,8 @@ pub(crate) struct Requests<F> {
     open: OpenRequests<F>,
     /// Whether the owner could sign at the last flush, and all that had come until then has its arrival.
     was_ready: bool,
+    /// Whether a full node had run in this folder before this start.
+    has_block_log: bool,
 }
 
 /// A payment to the owner, as one open request sees it.
@@ -74,7 +76,8 @@ pub enum Novelty {
 
 impl<F: File> Requests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
-        Ok(Self { open: OpenRequests::read(disk, owner)?, was_ready: false })
+        let has_block_log = disk.names()?.iter().any(|name| name == ACTIVE_LOG);
+        Ok(Self { open: OpenRequests::read(disk, owner)?, was_ready: false, has_block_log })
     }
 
     pub fn is_open(&self, name: RequestName) -> bool {
@@ -84,13 +87,18 @@ impl<F: File> Requests<F> {
 
 /// Call each of these straight after [`Wallet::review_history`] has said that no work is left.
 impl<D: Disk> Wallet<D> {
-    /// Opens a request, unless that has been done in this run. Says whether it has.
-    pub fn open_request(&mut self, node: &mut Node<D>, cx: &mut Context<D>, name: RequestName) -> bool {
+    /// Opens a request durably, unless that has been done in this run. Says whether it has.
+    pub fn open_request(
+        &mut self,
+        node: &mut Node<D>,
+        cx: &mut Context<D>,
+        name: RequestName,
+    ) -> Result<bool, Refusal> {
         self.open_or_resume(node, cx, name, None)
     }
 
     /// [`Wallet::open_request`] for a client that will call [`Wallet::serve`] before it shows an answer.
-    pub fn open_sale(&mut self, node: &mut Node<D>, cx: &mut Context<D>, sale: TillSale) -> bool {
+    pub fn open_sale(&mut self, node: &mut Node<D>, cx: &mut Context<D>, sale: TillSale) -> Result<bool, Refusal> {
         self.open_or_resume(node, cx, RequestName::of_key(sale.key.as_bytes()), Some(sale))
     }
 
@@ -100,26 +108,26 @@ impl<D: Disk> Wallet<D> {
         cx: &mut Context<D>,
         name: RequestName,
         sale: Option<TillSale>,
-    ) -> bool {
+    ) -> Result<bool, Refusal> {
         if let Some(wallet) = node.role.wallet_mut() {
             wallet.note_till(cx.clock.now());
         }
         if self.requests.open.resume(name) {
-            return true;
+            return Ok(true);
+        }
+        if self.requests.is_open(name) {
+            return Ok(false);
         }
         let is_catching_up = !self.may_sign(node);
-        if !self.requests.is_open(name)
-            && let Some(account) = &mut self.account
-        {
-            // No power cut may take back an arrival that came before the request.
-            let next_arrival = account.owner.next_arrival();
-            let open = &mut self.requests.open;
-            let written =
-                account.sync().and_then(|()| open.open(&mut cx.disk, name, next_arrival, is_catching_up, sale));
-            cx.has_news |= written.is_err();
-            cx.note_sync(written);
+        // No restart may take back an arrival that came before the request.
+        self.log_for_advice(node);
+        let Some(account) = &mut self.account else { return Ok(false) };
+        if !account.owner.unlogged_for_advice().is_empty() {
+            return Err(Refusal::StorageFull);
         }
-        false
+        let (open, next_arrival) = (&mut self.requests.open, account.owner.next_arrival());
+        let written = account.sync().and_then(|()| open.open(&mut cx.disk, name, next_arrival, is_catching_up, sale));
+        if cx.note_written(written) { Ok(false) } else { Err(Refusal::StorageFull) }
     }
 
     /// The payments to the owner that name a request, have answered it, or came since or just before it was opened.
@@ -132,7 +140,8 @@ impl<D: Disk> Wallet<D> {
         let incomes = owner.history().entries().iter().rev().filter(|(_, entry)| entry.direction == Direction::In);
         let others = incomes.map(|(number, _)| *number).filter(|number| !numbers.contains(number));
         numbers.extend(Vec::from_iter(others.take(EARLIER_INCOMES)));
-        numbers.extend(self.notes.sends_about(request).iter().filter_map(|send| view.number_of(send)));
+        let about_it = [self.notes.sends_naming(request), self.answers_to(request)].concat();
+        numbers.extend(about_it.iter().filter_map(|send| view.number_of(send)));
         numbers.into_iter().filter_map(|number| self.income(node, &*view, request, number)).collect()
     }
 
@@ -142,7 +151,7 @@ impl<D: Disk> Wallet<D> {
         // Any other repayment is for goods that she has handed over already.
         let is_rejected_part = |send: BlockId| {
             let part = view.number_of(&send).and_then(|number| owner.history().entries().get(&number));
-            self.notes.answered(&send) == Some(request) && part.is_some_and(|it| it.state.stage() == Stage::Rejected)
+            self.answered(&send) == Some(request) && part.is_some_and(|it| it.state.stage() == Stage::Rejected)
         };
         let repays_a_part = payment.repays.is_some_and(|repays| is_rejected_part(repays.send));
         let buys_nothing = payment.refunds.is_some() || payment.repays.is_some() && !repays_a_part;
@@ -174,7 +183,7 @@ impl<D: Disk> Wallet<D> {
         } else {
             Novelty::New
         };
-        let answered = self.notes.answered(&id);
+        let answered = self.answered(&id);
         let recovered = if is_rejected { Some(entry.state.moved) } else { None };
         let (cents, is_refunded) = (entry.cents, owner.refund_of(view, &id).is_some());
         Some(Income { id, cents, names, answered, recovered, is_refunded, repays_a_part, is_since_opening, novelty })
@@ -187,28 +196,52 @@ impl<D: Disk> Wallet<D> {
         cx: &mut Context<D>,
         request: RequestName,
         send: &BlockId,
-    ) -> bool {
-        if let Some(answered) = self.notes.answered(send) {
-            return answered == request;
+    ) -> Result<bool, Refusal> {
+        if let Some(answered) = self.answered(send) {
+            return Ok(answered == request);
         }
-        let number = node.role.view().number_of(send);
-        let income = number.and_then(|number| self.income(node, &*node.role.view(), request, number));
-        let is_new = income.is_some_and(|income| matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay));
-        if is_new {
-            self.notes.set_answered(*send, request);
-            cx.has_news = true;
+        let Some(number) = node.role.view().number_of(send) else { return Ok(false) };
+        let income = self.income(node, &*node.role.view(), request, number);
+        if !income.is_some_and(|income| matches!(income.novelty, Novelty::New | Novelty::ForOwnerToSay)) {
+            return Ok(false);
         }
-        is_new
+        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
+        account.write(node.role.network(), LogEntry::Answered(*send, request)).map_err(|_| Refusal::StorageFull)?;
+        account.owner.note_change(number);
+        cx.has_news = true;
+        cx.note_sync(account.log.sync_without_copies());
+        Ok(true)
     }
 
     /// The request that a payment to the owner has answered.
     pub fn answered(&self, send: &BlockId) -> Option<RequestName> {
-        self.notes.answered(send)
+        self.owner()?.answers().get(send).or(self.notes.earlier_answers.get(send)).copied()
     }
 
     /// The payments that have answered a request.
     pub fn answers_to(&self, request: RequestName) -> Vec<BlockId> {
-        self.notes.answers_to(request)
+        let Some(owner) = self.owner() else { return Vec::new() };
+        let answers = owner.answers().iter().chain(&self.notes.earlier_answers);
+        let sends = BTreeSet::from_iter(answers.filter(|(_, it)| **it == request).map(|(send, _)| *send));
+        sends.into_iter().collect()
+    }
+
+    /// Copies the answers of an earlier folder format to the wallet log, as far as there is room.
+    fn log_earlier_answers(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        let Some(account) = &mut self.account else { return };
+        let mut has_written = false;
+        while let Some(earlier) = self.notes.earlier_answers.first_entry() {
+            if !account.owner.answers().contains_key(earlier.key()) {
+                if account.write(node.role.network(), LogEntry::Answered(*earlier.key(), *earlier.get())).is_err() {
+                    break;
+                }
+                has_written = true;
+            }
+            earlier.remove();
+        }
+        if has_written {
+            cx.note_sync(account.sync());
+        }
     }
 
     /// The note of a payment from or to the owner.
@@ -249,7 +282,7 @@ impl<D: Disk> Wallet<D> {
         }
     }
 
-    /// Sends and stores the notes, and tells the history of each payment that has got a note or answered a request.
+    /// Sends and stores the notes, and tells the history of each payment that has got one.
     pub(crate) fn poll_notes(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         for payee in self.notes.take_enrolled() {
             if let Some(wallet) = node.role.wallet_mut() {
@@ -262,9 +295,16 @@ impl<D: Disk> Wallet<D> {
                 account.owner.note_change(number);
             }
         }
-        // An open request must not forget that it has been paid.
-        let is_needed = |send: &BlockId, answered: Option<RequestName>| {
-            answered.is_some_and(|name| self.requests.is_open(name)) || node.role.view().payment(send).is_some()
+        self.log_earlier_answers(node, cx);
+        // Only a light wallet's history ends. A stand-in, a store that is being refilled, and a light wallet in a full node's
+        // folder each lack payments that the owner will be shown again, so there the wallet log decides too.
+        let history_ends = node.light_wallet().is_some() && !self.requests.has_block_log && self.may_sign(node);
+        let owner = self.account.as_ref().map(|account| &account.owner);
+        let is_needed = |send: &BlockId| {
+            let is_logged = owner.is_some_and(|owner| owner.has_logged_payment(send));
+            is_logged && !history_ends
+                || node.role.view().payment(send).is_some()
+                || node.full().is_some_and(|full| full.lattice.find(send).is_some())
         };
         self.notes.poll(cx, node.role.network(), is_needed);
     }

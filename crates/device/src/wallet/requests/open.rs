@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::{Address, Amount, Hash};
-use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Error, File, ListFile, Written};
 use kestrel_wallet::note::RequestName;
 use serde::{Deserialize, Serialize};
 
@@ -20,16 +20,18 @@ type Record = (RequestName, Fact);
 /// Something that was so when a request was opened.
 #[derive(Serialize, Deserialize)]
 enum Fact {
-    /// The wallet was catching up.
+    /// Up to folder format 11, the wallet was catching up.
     CatchingUp,
     /// Up to folder format 10, the payments that had come and were unclaimed, besides those of earlier requests.
     Unclaimed(Vec<Hash>),
     /// Up to folder format 10, how many payments the wallet log had claimed.
     Claims(usize),
-    /// The number of the next arrival. This is written last, and without it every payment may be old.
+    /// Up to folder format 11, the number of the next arrival. Without it every payment may be old.
     FirstArrival(u64),
-    /// Its client records what it shows.
+    /// Up to folder format 11, its client records what it shows.
     Sale(TillSale),
+    /// All of that in one record, so that damage takes a request whole or not at all.
+    Opened { first_arrival: u64, was_catching_up: bool, sale: Option<TillSale> },
 }
 
 /// A request whose client records what it shows. With this, any other client can finish the sale.
@@ -57,9 +59,8 @@ pub(super) struct Opening {
 }
 
 pub(super) struct OpenRequests<F> {
-    file_name: String,
-    /// Oldest first. A device that has never opened a request has no such file.
-    log: Option<RecordLog<F>>,
+    /// Oldest first.
+    file: ListFile<Record, F>,
     openings: BTreeMap<RequestName, Opening>,
     /// The payments of each [`Fact::Unclaimed`], with the serial of the first request that found them so.
     unclaimed: BTreeMap<Hash, u64>,
@@ -68,11 +69,10 @@ pub(super) struct OpenRequests<F> {
 
 impl<F: File> OpenRequests<F> {
     pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
-        let file_name = format!("requests-{owner}.log");
-        let records = RecordLog::read::<Record>(disk, &file_name)?.sound;
-        let mut requests =
-            Self { file_name, log: None, openings: BTreeMap::new(), unclaimed: BTreeMap::new(), last_serial: 0 };
-        for record in records {
+        let (file, stored) = ListFile::open(disk, format!("requests-{owner}.log"))?;
+        let mut requests = Self { file, openings: BTreeMap::new(), unclaimed: BTreeMap::new(), last_serial: 0 };
+        // A request that is lost is opened again, and every payment until then may be an old one.
+        for record in stored.readable().unwrap_or_default() {
             requests.take_in(record);
         }
         Ok(requests)
@@ -101,6 +101,9 @@ impl<F: File> OpenRequests<F> {
             Fact::Claims(count) => (opening.first_arrival, opening.claims) = (0, Some(count)),
             Fact::FirstArrival(number) => opening.first_arrival = number,
             Fact::Sale(sale) => opening.sale = Some(sale),
+            Fact::Opened { first_arrival, was_catching_up, sale } => {
+                (opening.first_arrival, opening.was_catching_up, opening.sale) = (first_arrival, was_catching_up, sale);
+            }
         }
     }
 
@@ -127,7 +130,7 @@ impl<F: File> OpenRequests<F> {
         std::mem::replace(&mut opening.is_in_use, true)
     }
 
-    /// Opens a request that is not open. After an error the device must stop.
+    /// Opens a request that is not open, unless the disk has no room for it. After an error the device must stop.
     pub fn open(
         &mut self,
         disk: &mut impl Disk<File = F>,
@@ -135,7 +138,7 @@ impl<F: File> OpenRequests<F> {
         first_arrival: u64,
         was_catching_up: bool,
         sale: Option<TillSale>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Written> {
         self.last_serial += 1;
         let serial = self.last_serial;
         let opening = Opening {
@@ -147,25 +150,16 @@ impl<F: File> OpenRequests<F> {
             sale,
             is_in_use: true,
         };
-        let records = opening.records(name);
+        if self.file.commit(disk, &opening.records(name))? == Written::NoRoom {
+            return Ok(Written::NoRoom);
+        }
         self.openings.insert(name, opening);
-        self.write(disk, &records)
-    }
-
-    /// A request that a full disk has no room for is open until the next start.
-    fn write(&mut self, disk: &mut impl Disk<File = F>, records: &[Record]) -> io::Result<()> {
-        let kept = if self.openings.len() > MOST_OPEN { Some(self.close_oldest()) } else { None };
-        if self.log.is_none() {
-            self.log = RecordLog::open::<Record>(disk, self.file_name.clone()).ok().map(|(log, _)| log);
+        if self.openings.len() > MOST_OPEN {
+            let kept = self.close_oldest();
+            // With no room for the shorter file, the longer one will do.
+            _ = self.file.replace(disk, &kept)?;
         }
-        let Some(log) = &mut self.log else { return Ok(()) };
-        if log.append(records).is_ok() {
-            log.sync()?;
-        }
-        match kept.map(|records| log.replace(disk, &records)) {
-            Some(Err(ReplaceError::Fatal(error))) => Err(error),
-            _ => Ok(()),
-        }
+        Ok(Written::Done)
     }
 
     /// Returns those that stay open, oldest first.
@@ -194,12 +188,9 @@ impl<F: File> OpenRequests<F> {
 
 impl Opening {
     fn records(&self, name: RequestName) -> Vec<Record> {
-        let mut facts = Vec::from_iter(self.sale.clone().map(Fact::Sale));
-        if self.was_catching_up {
-            facts.push(Fact::CatchingUp);
-        }
-        facts.push(self.claims.map_or(Fact::FirstArrival(self.first_arrival), Fact::Claims));
-        facts.into_iter().map(|fact| (name, fact)).collect()
+        let Self { first_arrival, was_catching_up, .. } = *self;
+        let opened = Fact::Opened { first_arrival, was_catching_up, sale: self.sale.clone() };
+        [opened].into_iter().chain(self.claims.map(Fact::Claims)).map(|fact| (name, fact)).collect()
     }
 }
 
@@ -220,7 +211,7 @@ mod tests {
         let sale = TillSale { key: "rice".into(), amount: Amount::try_from(500).ok() };
         let openings = [(0, false, None), (9, true, None), (9, false, Some(sale)), (200, false, None)];
         for (index, (first, is_catching_up, sale)) in openings.clone().into_iter().enumerate() {
-            running.open(&mut disk, name(index), first, is_catching_up, sale).unwrap();
+            _ = running.open(&mut disk, name(index), first, is_catching_up, sale).unwrap();
         }
         for requests in [OpenRequests::read(&mut disk, &owner).unwrap(), running] {
             for (index, expected) in openings.iter().enumerate() {
@@ -237,8 +228,8 @@ mod tests {
             let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
             let mut old = vec![(name(0), Fact::Unclaimed(vec![waiting]))];
             old.extend((0..count).map(|index| (name(index), Fact::Claims(3))));
-            OpenRequests::read(&mut disk, &owner).unwrap().write(&mut disk, &old).unwrap();
-            OpenRequests::read(&mut disk, &owner).unwrap().open(&mut disk, name(count), 0, false, None).unwrap();
+            _ = OpenRequests::read(&mut disk, &owner).unwrap().file.commit(&mut disk, &old).unwrap();
+            _ = OpenRequests::read(&mut disk, &owner).unwrap().open(&mut disk, name(count), 0, false, None).unwrap();
             let requests = OpenRequests::read(&mut disk, &owner).unwrap();
             assert_eq!(requests.get(name(0)).is_some(), count < MOST_OPEN);
             let opening = requests.get(name(count - 1)).unwrap();
@@ -255,7 +246,7 @@ mod tests {
         for count in [MOST_OPEN + 1, 10 * MOST_OPEN] {
             let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
             let mut requests = OpenRequests::read(&mut disk, &owner).unwrap();
-            (0..count).for_each(|index| requests.open(&mut disk, name(index), 1, false, None).unwrap());
+            (0..count).for_each(|index| _ = requests.open(&mut disk, name(index), 1, false, None).unwrap());
             let requests = OpenRequests::read(&mut disk, &owner).unwrap();
             assert!(requests.openings.len() <= MOST_OPEN && requests.get(name(0)).is_none());
             assert!((count - KEPT_OPEN..count).map(|index| requests.get(name(index)).unwrap().serial).is_sorted());
