@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::debts::Debts;
+use kestrel_lattice::debts::lost::OrderState;
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ pub struct Findings {
     pub notes: Vec<Note>,
     /// How many different requests those name.
     pub sales: usize,
-    /// How many payments at that price have gone through since those losers' forks, or are owed already.
+    /// How many payments at that price have gone through since those losers' forks, or are waived or owed already.
     pub payments: usize,
 }
 
@@ -98,15 +99,34 @@ impl Contest {
                 notes.push(signed.note.clone());
             }
         }
-        let sales = BTreeSet::from_iter(notes.iter().filter_map(|note| note.request)).len();
+        // A waiver may be for cash, or for the very retry that is counted. Either way it settles its own sale and no other.
+        let is_settled_by_waiver = |send: &BlockId| match orders.state(send) {
+            OrderState::Waived(Some(retry)) => !is_short(lattice, &retry.send),
+            OrderState::Waived(None) => orders.rivals(send).any(|it| it.send == *send && it.is_by_waiver),
+            _ => false,
+        };
+        paid.retain(|send| !is_settled_by_waiver(send));
+        let requests_where = |is_wanted: &dyn Fn(&BlockId) -> bool| {
+            BTreeSet::from_iter(notes.iter().filter(|note| is_wanted(&note.send)).filter_map(|note| note.request))
+        };
+        let waived = &requests_where(&is_settled_by_waiver) - &requests_where(&|send| paid.contains(send));
+        let (sales, payments) = (requests_where(&|_| true).len(), paid.len() + waived.len());
+        let is_discharged = match orders.state(&self.loser) {
+            OrderState::Waived(retry) => retry.is_some_and(|retry| is_short(lattice, &retry.send)),
+            _ => debts.is_discharged(at),
+        };
         let state = match debts.owing(at).owed {
-            _ if debts.is_discharged(at) && !debts.is_waived(at) => DebtState::Discharged,
+            _ if is_discharged => DebtState::Discharged,
             0 => DebtState::Settled,
             _ if debts.is_upheld(at) => DebtState::Upheld,
             _ => DebtState::Owed,
         };
-        Ok(Findings { payee: terms.0, amount: terms.1, state, notes, sales, payments: paid.len() })
+        Ok(Findings { payee: terms.0, amount: terms.1, state, notes, sales, payments })
     }
+}
+
+fn is_short(lattice: &Lattice<impl BlockStore>, send: &BlockId) -> bool {
+    lattice.find(send).is_some_and(|at| lattice.status(at).verdict == Verdict::Unfunded)
 }
 
 /// The payee and amount of an ordinary send that has lost.

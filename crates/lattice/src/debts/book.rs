@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use super::declarations::Declarations;
-use super::lost::{self, After, PaidOrders};
+use super::lost::{self, After, OrderState, PaidOrders};
 use super::sends::{Price, RepaymentChain, Send};
 use super::{Debts, total};
 use crate::{Acct, BlockStore, Purpose, Ref, Verdict};
@@ -43,6 +43,8 @@ pub(super) struct Book {
 
 pub(super) struct LostSend {
     pub send: Send,
+    /// The sequence number at which its branch leaves the winners.
+    pub fork: u32,
     /// What it lacks, less the repayments that name it. For a lost repayment, which is no debt, it is zero.
     pub unrepaid: u64,
     /// The send that bears its order, if it is discharged.
@@ -172,7 +174,7 @@ impl<S: BlockStore> Debts<'_, S> {
         let mut orders = PaidOrders::default();
         if is_any_named {
             orders = self.orders_among(account, losers, sends, &declared);
-            declared.add_payees_to(&mut orders);
+            orders.hear_payees(&declared.retried);
         }
         // The agency's name says which order a send is for, so it needs no discharge.
         let named = sends.iter().filter(|send| send.has_name());
@@ -186,19 +188,18 @@ impl<S: BlockStore> Debts<'_, S> {
             forks.push(fork);
             // An id may have to be hashed again.
             let id = if is_any_named { Some(self.lattice.id(send.at)) } else { None };
+            let state = id.map_or(OrderState::Open, |id| orders.state(&id));
             let discharged_for = if send.has_name() {
                 named.range((send.price(), fork)..=(send.price(), u32::MAX)).next().map(|(_, at)| *at)
             } else {
-                let rival = id.and_then(|id| orders.discharged_for(&id));
-                rival.and_then(|it| self.find(&it.send).or_else(|| self.lattice.winner(account, it.paid_from)))
+                state.retry().and_then(|it| self.find(&it.send).or_else(|| self.lattice.winner(account, it.paid_from)))
             };
             let lacks = if send.repays().is_some() { 0 } else { self.lacks(&send) };
             let unrepaid = lacks.saturating_sub(book.repaid(send.at));
             book.retries.extend(discharged_for);
             book.lost_index.insert(send.at, book.lost.len());
-            let is_waived = id.is_some_and(|id| declared.waived.contains(&id));
             let is_upheld = id.is_some_and(|id| declared.upheld.contains(&id));
-            book.lost.push(LostSend { send, unrepaid, discharged_for, is_waived, is_upheld });
+            book.lost.push(LostSend { send, fork, unrepaid, discharged_for, is_waived: state.is_waived(), is_upheld });
         }
     }
 
@@ -235,11 +236,14 @@ impl<S: BlockStore> Debts<'_, S> {
         let winners = winners.filter(|send| !send.has_name() && !is_overruled(send));
         let winners = Vec::from_iter(winners.map(|send| self.with_ids(send)));
         let losers = Vec::from_iter(losers.iter().map(|(send, after)| (self.with_ids(send), *after)));
-        PaidOrders::new(&losers, &winners, |named| self.find(named).is_none())
+        PaidOrders::new(&losers, &winners, &declared.waived, |named| self.find(named).is_none())
     }
 
     fn add_shortfalls(&self, book: &mut Book, account: Acct, sends: &[Send]) {
         for send in sends.iter().filter(|send| self.lattice.status(send.at).verdict != Verdict::Applied) {
+            if self.stands_for_waived_order(send) {
+                continue;
+            }
             let is_own = send.account == account;
             let heirs_book = if is_own { None } else { Some(self.book(send.account)) };
             let signers_book = heirs_book.as_deref().unwrap_or(book);

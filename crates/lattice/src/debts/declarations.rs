@@ -3,9 +3,10 @@
 //! Only anchored declarations count. So none flips, and the checkpoint that ends a payee's loss is the one that clears her payer.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use super::Debts;
-use super::lost::{After, PaidOrders};
+use super::lost::After;
 use super::sends::Send;
 use crate::{Acct, BlockId, BlockStore, Discharge, Purpose, Ref};
 
@@ -23,11 +24,6 @@ pub(super) struct Declarations {
 impl Declarations {
     pub fn is_empty(&self) -> bool {
         self.retried.is_empty() && self.waived.is_empty() && self.upheld.is_empty()
-    }
-
-    /// See [`PaidOrders::hear_payees`].
-    pub fn add_payees_to(&self, orders: &mut PaidOrders) {
-        orders.hear_payees(&self.retried, self.waived.difference(&self.upheld).copied());
     }
 }
 
@@ -64,6 +60,28 @@ impl<S: BlockStore> Debts<'_, S> {
     /// Whether a send has lost, and its payee has waived it.
     pub fn is_waived(&self, send: Ref) -> bool {
         self.book(self.lattice.fields(send).account).loser(send).is_some_and(|loser| loser.is_waived)
+    }
+
+    /// Whether a winner stands for a waived order, as its retry or as a repayment. Nothing is then owed for it.
+    pub(super) fn stands_for_waived_order(&self, winner: &Send) -> bool {
+        let lattice = self.lattice;
+        if lattice.declaration_count(winner.account) == 0 && lattice.closed_to(winner.account).next().is_none() {
+            return false;
+        }
+        let is_debtor = |account| account == winner.account || self.heirs(account).contains(&winner.account);
+        let chain = self.repayment_chain(*winner);
+        let mut alike = chain.sends().take_while(|send| send.price() == winner.price() && is_debtor(send.account));
+        !winner.is_grant_for_send && alike.any(|send| self.waived_bearers(send.account).contains(&send.at))
+    }
+
+    /// It reads no [`super::book::Book`], since a closed account's needs that of its heir.
+    fn waived_bearers(&self, account: Acct) -> Rc<BTreeSet<Ref>> {
+        let read = || {
+            let has_declarations = self.lattice.declaration_count(account) > 0;
+            let orders = if has_declarations { self.paid_orders(account) } else { Default::default() };
+            Rc::new(orders.waived_bearers().filter_map(|send| self.find(&send)).collect())
+        };
+        self.waived_bearers.borrow_mut().entry(account).or_insert_with(read).clone()
     }
 
     /// Whether a send has lost, and the agency has ruled that it is still owed.

@@ -74,7 +74,9 @@ impl<S: BlockStore> Debts<'_, S> {
         let book = self.book(account);
         let blocks = book.shortfalls.last().map_or(0, |(last, _)| last.seq + 1);
         let charges = self.charges(account, blocks, |send| self.lacks(send)).into_iter();
-        charges.filter(|it| it.to_open > 0 && !book.is_stand_in(&it.send)).map(|it| (it.send.at, it.to_open)).collect()
+        // A refund gives back money that was final, so no cheat has kept that from its payer.
+        let may_be_excused = |send: &Send| !book.is_stand_in(send) && !send.is_refund();
+        charges.filter(|it| it.to_open > 0 && may_be_excused(&it.send)).map(|it| (it.send.at, it.to_open)).collect()
     }
 
     /// Charges so many `cents` of each send among an account's first winners to the gaps before it.
@@ -117,6 +119,7 @@ impl<S: BlockStore> Debts<'_, S> {
                     *cents = cents.saturating_sub(moved);
                 }
             }
+            self.shrink_waived_gaps(gaps, &source, moved);
         }
         let gap = self.missing(&source);
         if gap == 0 {
@@ -127,6 +130,22 @@ impl<S: BlockStore> Debts<'_, S> {
         gaps.open = gaps.open.saturating_add(open);
         if open < gap {
             gaps.filled.push_back((source, gap - open));
+        }
+    }
+
+    /// A waiver does not say whether a retry has paid its order. But no device shows both a loser and a winner since its fork as
+    /// applied, so whatever that winner is for, a later send cannot have relied on both.
+    fn shrink_waived_gaps(&self, gaps: &mut Gaps, winner: &Send, mut moved: u64) {
+        for (failed, cents) in gaps.filled.iter_mut().rev().take(MOST_SHRINKING) {
+            if failed.account != winner.account || *cents == 0 {
+                continue;
+            }
+            let book = self.book(winner.account);
+            let is_waived_rival = book.loser(failed.at).is_some_and(|it| it.is_waived && it.fork <= winner.seq);
+            if is_waived_rival && !book.is_stand_in(winner) {
+                let part = moved.min(*cents);
+                (moved, *cents) = (moved - part, *cents - part);
+            }
         }
     }
 

@@ -1,11 +1,11 @@
 //! The debts of closed accounts, which their heirs repay.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::excuses::Claim;
 use super::sends::Send;
-use super::{Debt, Debts, up_to};
-use crate::{Acct, BlockStore};
+use super::{Debt, Debts, reimbursement_name, total, up_to};
+use crate::{Acct, BlockStore, Ref};
 
 /// An account is followed through so many closings, one after another.
 pub const MOST_HEIRS: usize = 32;
@@ -13,18 +13,74 @@ pub const MOST_HEIRS: usize = 32;
 const MOST_FAILED_CLAIMS: usize = 256;
 
 impl<S: BlockStore> Debts<'_, S> {
-    /// The due short debts of the closed accounts whose last heir this is, up to the money that came with each,
-    /// and their lost sends that the agency has finally reimbursed.
+    /// The due short debts of the closed accounts whose last heir this is, up to the money that came with each, and their
+    /// lost sends that the agency has finally reimbursed. Either is due only as far as that money has reached this heir.
     pub fn inherited(&self, account: Acct) -> Vec<Debt> {
-        let mut inherited = Vec::new();
-        for closed in self.predecessors(account) {
-            let debts = self.due_short(closed);
-            if !debts.is_empty() {
-                inherited.extend(up_to(self.unspent_inheritance(closed), debts));
+        let (predecessors, mut debts) = (self.predecessors(account), Vec::new());
+        for &closed in &predecessors {
+            let short = self.due_short(closed);
+            if !short.is_empty() {
+                debts.extend(up_to(self.unspent_inheritance(closed), short).into_iter().map(|debt| (closed, debt)));
             }
-            inherited.extend(self.reimbursed(closed, |payment| self.lattice.status(payment).is_final));
+            for debt in self.reimbursed(closed, |payment| self.lattice.status(payment).is_final) {
+                debts.extend(self.reimbursed_heir(closed, debt.send).map(|heir| (heir, debt)));
+            }
+        }
+        if debts.is_empty() {
+            return Vec::new();
+        }
+        // The money may not cover all, and devices number accounts differently.
+        debts.sort_by_cached_key(|(_, debt)| {
+            let closed = self.lattice.fields(debt.send).account;
+            (self.heirs(closed).len(), self.lattice.winner(closed, 0).map(|open| self.lattice.id(open).hash))
+        });
+        let (mut forwarded, mut inherited) = (self.unspent_forwards(&predecessors), Vec::new());
+        for (funded, debt) in debts {
+            let path = self.closings_between(funded, account);
+            let cents = path.iter().filter_map(|closed| forwarded.get(closed).copied()).fold(debt.cents, u64::min);
+            deduct(&mut forwarded, &path, cents);
+            inherited.extend(up_to(cents, [debt]));
         }
         inherited
+    }
+
+    /// The closed accounts that money passes on its way from one account to one of its heirs.
+    pub(super) fn closings_between(&self, account: Acct, heir: Acct) -> Vec<Acct> {
+        [account]
+            .into_iter()
+            .chain(self.heirs(account))
+            .take_while(|it| self.lattice.heir(*it).is_some() && *it != heir)
+            .collect()
+    }
+
+    /// What the ledger has passed on from a closed account.
+    pub(super) fn forwarded(&self, closed: Acct) -> u64 {
+        let after_close = self.lattice.winners(closed).iter().rev().take_while(|at| self.lattice.is_past_close(*at));
+        total(after_close.filter_map(|at| self.send(at)).map(|send| self.lattice.moved(send.at)))
+    }
+
+    /// For each of these, what it has forwarded or is about to, less what later heirs have repaid from that.
+    fn unspent_forwards(&self, predecessors: &[Acct]) -> BTreeMap<Acct, u64> {
+        let passed_on = |closed: Acct| self.forwarded(closed).saturating_add(self.lattice.final_balance(closed));
+        let mut forwarded = BTreeMap::from_iter(predecessors.iter().map(|closed| (*closed, passed_on(*closed))));
+        for &closed in predecessors {
+            for repayment in self.repayments_by_heirs(closed) {
+                let Some(named) = self.named_by(&repayment) else { continue };
+                let funded = if self.has_lost(&named) { self.reimbursed_heir(closed, named.at) } else { Some(closed) };
+                let path = funded.map(|funded| self.closings_between(funded, repayment.account)).unwrap_or_default();
+                deduct(&mut forwarded, &path, repayment.amount.cents());
+            }
+        }
+        forwarded
+    }
+
+    /// The heir whom the agency has given the money for a closed account's lost send.
+    fn reimbursed_heir(&self, closed: Acct, lost: Ref) -> Option<Acct> {
+        let lattice = self.lattice;
+        let name = Some(reimbursement_name(lattice.network(), &lattice.id(lost)));
+        let payments = lattice.agency_payments_for(closed).filter(|at| lattice.is_winner(*at));
+        let payment = payments.filter_map(|at| self.send(at)).find(|payment| payment.reimbursement() == name)?;
+        self.heirs(closed).into_iter().find(|heir| *heir == payment.to)
     }
 
     /// A closed account's heir, that one's heir if it is closed too, and so on.
@@ -96,5 +152,11 @@ impl<S: BlockStore> Debts<'_, S> {
             }
         }
         u64::try_from(cents.max(0)).unwrap_or(u64::MAX)
+    }
+}
+
+fn deduct(forwarded: &mut BTreeMap<Acct, u64>, path: &[Acct], cents: u64) {
+    for closed in path {
+        forwarded.entry(*closed).and_modify(|left| *left = left.saturating_sub(cents));
     }
 }

@@ -1,15 +1,13 @@
-//! Which of an account's lost sends are discharged. A full node and a light wallet both work that out here.
+//! How the order of each of an account's lost sends stands. Full nodes, light wallets and the agency all ask [`PaidOrders::state`].
 //!
-//! A lost send is owed until a winner names it: a repayment, or a [`Discharge`], which says that another winner has paid the
-//! same order. Only the payer can know that, or a payee who has the retry's seal. This module checks that it is possible.
+//! An order is paid once: by a winner, by the repayments of a loser, or by its payee's waiver of one. A lost send is owed until
+//! a block names it: one of those two, or a [`Discharge`], which says that it was for an order that is paid already. Only the
+//! payer can know that, or a payee who has the retry's seal. This module checks that it is possible, and guesses nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::{Address, Amount, BlockId, Discharge, Purpose};
-
-/// A waived loser's retry is sought among so many orders, since a cheat can make any number of both.
-const MOST_SOUGHT: usize = 64;
 
 /// One of the account's sends.
 #[derive(Debug, Clone, Copy)]
@@ -33,13 +31,43 @@ pub enum After {
     Fork(u32),
 }
 
+/// How the order of a lost send stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OrderState {
+    /// No block names the send.
+    Open,
+    /// Winners repay it, perhaps only in part so far.
+    Repaid,
+    /// It is discharged, since this order is the same one.
+    Retried(Rival),
+    /// Its payee has said that nothing is owed for it, or for the retry that it may also be discharged for.
+    Waived(Option<Rival>),
+}
+
+impl OrderState {
+    /// The order for which the send is discharged, if it is.
+    pub fn retry(self) -> Option<Rival> {
+        match self {
+            Self::Retried(retry) | Self::Waived(Some(retry)) => Some(retry),
+            _ => None,
+        }
+    }
+
+    /// Whether it is [`OrderState::Waived`].
+    pub fn is_waived(self) -> bool {
+        matches!(self, Self::Waived(_))
+    }
+}
+
 /// A paid order with the payee and amount of a loser, which that loser's branch did not know to be paid.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Rival {
-    /// The send that bears the order: an ordinary winner, or a loser that winners repay.
+    /// The send that bears the order: an ordinary winner, or a loser that is repaid or waived.
     pub send: BlockId,
-    /// The sequence number of the first winner that pays it.
+    /// The sequence number of the first winner that pays it. If only a waiver does, it is that of `send`.
     pub paid_from: u32,
+    /// Whether only a waiver pays it.
+    pub is_by_waiver: bool,
     /// Whether another send on the loser's branch was for it. No wallet signs one order twice on one branch.
     pub is_taken: bool,
 }
@@ -53,12 +81,12 @@ pub struct Settled {
     pub discharged: Vec<BlockId>,
 }
 
-/// The orders that an account's winners pay, and the lost sends that were for each.
+/// The paid orders of an account, and the lost sends that were for each.
 #[derive(Debug, Clone, Default)]
 pub struct PaidOrders {
     losers: BTreeMap<BlockId, Loser>,
-    /// In order of [`Order::paid_from`].
-    orders: BTreeMap<Terms, Vec<Order>>,
+    /// By each order's payee and amount.
+    orders: BTreeMap<Terms, BTreeMap<OrderKey, Order>>,
 }
 
 /// A payee and an amount.
@@ -72,37 +100,57 @@ struct Loser {
     fork: u32,
     /// It and its descendants, numbered depth first. Two losers are on one branch if these overlap.
     subtree: Range<usize>,
-    /// Its order's index among those with its terms, if that is paid.
-    order: Option<usize>,
+    /// Its order, if that is paid.
+    order: Option<OrderKey>,
+    is_waived: bool,
 }
 
-#[derive(Debug, Clone)]
-struct Order {
-    /// See [`Rival::send`].
-    send: BlockId,
-    /// See [`Rival::paid_from`].
+/// The fields of a [`Rival`] that name its order, and sort the earliest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct OrderKey {
     paid_from: u32,
+    is_by_waiver: bool,
+    send: BlockId,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Order {
     /// By the start of its [`Loser::subtree`], the end of that and the id of each loser that was for it.
     subtrees: BTreeMap<usize, (usize, BlockId)>,
 }
 
+impl OrderKey {
+    fn of_winner(send: BlockId, paid_from: u32) -> Self {
+        Self { paid_from, is_by_waiver: false, send }
+    }
+
+    fn of(rival: &Rival) -> Self {
+        Self { paid_from: rival.paid_from, is_by_waiver: rival.is_by_waiver, send: rival.send }
+    }
+}
+
 impl Order {
-    fn as_rival_of(&self, loser: &Loser) -> Rival {
+    fn as_rival_of(&self, &OrderKey { paid_from, is_by_waiver, send }: &OrderKey, loser: &Loser) -> Rival {
         let last_before_end = self.subtrees.range(..loser.subtree.end).next_back();
         let is_taken = last_before_end.is_some_and(|(_, (end, _))| *end > loser.subtree.start);
-        Rival { send: self.send, paid_from: self.paid_from, is_taken }
+        Rival { send, paid_from, is_by_waiver, is_taken }
     }
 }
 
 impl PaidOrders {
     /// Both lists are in order of sequence number, and the winners before the earliest fork may be left out.
     /// `is_unknown` says whether nothing is held of an id that a repayment names.
-    pub fn new(losers: &[(Sent, After)], winners: &[Sent], is_unknown: impl Fn(&BlockId) -> bool) -> Self {
-        let mut paid = Self { losers: place(losers), orders: BTreeMap::new() };
+    pub fn new(
+        losers: &[(Sent, After)],
+        winners: &[Sent],
+        waived: &BTreeSet<BlockId>,
+        is_unknown: impl Fn(&BlockId) -> bool,
+    ) -> Self {
+        let (mut paid, mut discharges) = (Self { losers: place(losers), orders: BTreeMap::new() }, Vec::new());
         for winner in winners {
             match winner.purpose {
                 None | Some(Purpose::Refunds(_)) => {
-                    paid.add_order(winner.id, (winner.to, winner.amount), winner.id.seq)
+                    paid.add_order((winner.to, winner.amount), OrderKey::of_winner(winner.id, winner.id.seq))
                 }
                 Some(Purpose::Repays { send, face }) => {
                     let is_new_order = match paid.losers.get(&send) {
@@ -111,51 +159,69 @@ impl PaidOrders {
                         None => send.account == winner.id.account && winner.amount == face && is_unknown(&send),
                     };
                     if is_new_order {
-                        paid.add_order(send, (winner.to, face), winner.id.seq);
+                        paid.add_order((winner.to, face), OrderKey::of_winner(send, winner.id.seq));
                     }
                 }
+                Some(Purpose::Discharges(discharge)) => discharges.push((discharge, winner.id.seq)),
                 Some(_) => {}
             }
         }
-        for winner in winners {
-            if let Some(Purpose::Discharges(discharge)) = winner.purpose
-                && discharge.retry < winner.id.seq
-            {
-                paid.discharge(discharge);
+        for (discharge, seq) in &discharges {
+            if discharge.retry < *seq {
+                paid.discharge_for(*discharge, |_| true);
             }
+        }
+        // A waived loser that is discharged for a winner's order is no further order.
+        for send in waived {
+            paid.waive(send);
+        }
+        for (discharge, _) in discharges {
+            paid.discharge_for(discharge, |rival| rival.is_by_waiver);
         }
         paid
     }
 
-    /// The order for which a loser is discharged, if it is.
-    pub fn discharged_for(&self, send: &BlockId) -> Option<Rival> {
-        let loser = self.losers.get(send)?;
-        let order = self.orders.get(&loser.terms)?.get(loser.order?)?;
-        if order.send == *send { None } else { Some(order.as_rival_of(loser)) }
+    /// How the order of a lost ordinary send stands.
+    pub fn state(&self, send: &BlockId) -> OrderState {
+        let Some(loser @ Loser { order: Some(key), .. }) = self.losers.get(send) else { return OrderState::Open };
+        let retry = if key.send == *send { None } else { Some(self.orders[&loser.terms][key].as_rival_of(key, loser)) };
+        match retry {
+            _ if loser.is_waived => OrderState::Waived(retry),
+            Some(retry) => OrderState::Retried(retry),
+            None => OrderState::Repaid,
+        }
+    }
+
+    /// The sends that bear a waived order. Nothing is owed for a winner among those, or for a repayment of any.
+    pub fn waived_bearers(&self) -> impl Iterator<Item = BlockId> {
+        self.losers.values().filter(|loser| loser.is_waived).filter_map(|loser| Some(loser.order?.send))
     }
 
     /// The orders that a loser may have been for, earliest first.
     pub fn rivals(&self, send: &BlockId) -> impl Iterator<Item = Rival> {
-        self.losers.get(send).into_iter().flat_map(|loser| {
-            let orders = self.orders.get(&loser.terms).map_or(&[][..], Vec::as_slice);
-            let since_fork = &orders[orders.partition_point(|order| order.paid_from < loser.fork)..];
-            since_fork.iter().map(|order| order.as_rival_of(loser))
-        })
+        self.rivals_from(send, 0)
     }
 
     /// The losers with the payee and amount of this one that are repaid or discharged.
     pub fn settled_like(&self, send: &BlockId) -> Settled {
         let mut settled = Settled::default();
-        for order in self.losers.get(send).and_then(|loser| self.orders.get(&loser.terms)).into_iter().flatten() {
+        for (key, order) in self.losers.get(send).and_then(|loser| self.orders.get(&loser.terms)).into_iter().flatten()
+        {
             for &(_, loser) in order.subtrees.values() {
-                if loser == order.send {
-                    settled.repaid.push((loser, order.paid_from));
-                } else {
+                if loser != key.send {
                     settled.discharged.push(loser);
+                } else if !key.is_by_waiver {
+                    settled.repaid.push((loser, key.paid_from));
                 }
             }
         }
         settled
+    }
+
+    /// The losers with the payee and amount of this one that only their waivers pay.
+    pub fn waived_like(&self, send: &BlockId) -> Vec<BlockId> {
+        let orders = self.losers.get(send).and_then(|loser| self.orders.get(&loser.terms));
+        orders.into_iter().flatten().filter(|(key, _)| key.is_by_waiver).map(|(key, _)| key.send).collect()
     }
 
     /// Whether two losers are on one branch, and so were for different orders.
@@ -165,33 +231,40 @@ impl PaidOrders {
     }
 
     /// Takes in a discharge, unless it cannot be true. A repayment of the loser overrides it.
-    pub fn discharge(&mut self, Discharge { loser: send, retry }: Discharge) {
-        let Some(loser) = self.losers.get(&send) else { return };
-        let Some(orders) = self.orders.get(&loser.terms) else { return };
-        if let Ok(index) = orders.binary_search_by_key(&retry, |order| order.paid_from) {
-            self.try_assign(&send, index);
+    pub fn discharge(&mut self, discharge: Discharge) {
+        self.discharge_for(discharge, |_| true);
+    }
+
+    /// Takes a loser that only its waiver pays for the order of a rival, which the caller knows to be the same one.
+    pub fn merge_waived(&mut self, send: &BlockId, retry: &Rival) {
+        let Some(Loser { terms, order: Some(key), .. }) = self.losers.get(send) else { return };
+        let orders = self.orders.get_mut(terms).expect("a loser's order is listed");
+        let has_order_to_itself = key.is_by_waiver && key.send == *send && orders[key].subtrees.len() == 1;
+        if has_order_to_itself && !retry.is_taken {
+            orders.remove(key);
+            self.assign(send, OrderKey::of(retry));
         }
     }
 
-    /// Takes in the payees' discharges, and then takes each waived loser for any order that is left, so that its retry fills its gap.
+    /// Takes in the payees' discharges.
     ///
     /// A payee's word counts only for an order that has no other loser. Nor does it count once the payer has discharged a loser at
     /// that price since the fork: her answers go by number, so she may have counted the retry for another purchase.
-    pub(super) fn hear_payees(&mut self, retried: &[Discharge], waived: impl IntoIterator<Item = BlockId>) {
-        let has_discharge = |order: &&Order| order.subtrees.values().any(|(_, loser)| *loser != order.send);
-        let last_discharged = self.orders.iter().map(|(terms, orders)| (*terms, orders.iter().rfind(has_discharge)));
-        let counted = BTreeMap::from_iter(last_discharged.filter_map(|(terms, last)| Some((terms, last?.paid_from))));
-        let retried = retried.iter().map(|it| (it.loser, it.retry..=it.retry));
-        for (send, retries) in retried.chain(waived.into_iter().map(|send| (send, 0..=u32::MAX))) {
-            let Some(Loser { terms, fork, .. }) = self.losers.get(&send) else { continue };
-            let Some(orders) = self.orders.get(terms) else { continue };
-            if counted.get(terms).is_some_and(|paid_from| paid_from >= fork) {
-                continue;
+    pub(super) fn hear_payees(&mut self, retried: &[Discharge]) {
+        let mut counted = BTreeMap::new();
+        for (terms, orders) in &self.orders {
+            for (key, order) in orders {
+                if order.subtrees.values().any(|(_, loser)| *loser != key.send) {
+                    counted.insert(*terms, key.paid_from);
+                }
             }
-            let first = orders.partition_point(|order| order.paid_from < *fork.max(retries.start()));
-            let is_free = |order: &Order| order.subtrees.is_empty() && retries.contains(&order.paid_from);
-            if let Some(offset) = orders[first..].iter().take(MOST_SOUGHT).position(is_free) {
-                self.try_assign(&send, first + offset);
+        }
+        for discharge in retried {
+            let Some(Loser { terms, fork, order: None, .. }) = self.losers.get(&discharge.loser) else { continue };
+            let Some(retry) = self.named_rivals(*discharge).next() else { continue };
+            let is_counted = counted.get(terms).is_some_and(|paid_from| paid_from >= fork);
+            if !is_counted && self.orders[terms][&OrderKey::of(&retry)].subtrees.is_empty() {
+                self.assign(&discharge.loser, OrderKey::of(&retry));
             }
         }
     }
@@ -199,45 +272,62 @@ impl PaidOrders {
     /// Takes a loser for the first order that it may have been for. If there is none, it says so, and takes the loser for an
     /// order that will be paid. That is the most that a payer who can no longer sign could have discharged.
     pub(super) fn presume_retried(&mut self, send: &BlockId) -> bool {
-        let Some(loser) = self.losers.get(send) else { return false };
-        let may_be = |order: &Order| order.paid_from >= loser.fork && !order.as_rival_of(loser).is_taken;
-        match self.orders.get(&loser.terms).and_then(|orders| orders.iter().position(may_be)) {
-            Some(index) => self.try_assign(send, index),
-            None => self.presume_repaid(send),
+        let free = self.rivals(send).find(|rival| !rival.is_taken);
+        match free {
+            Some(retry) if self.state(send) == OrderState::Open => self.assign(send, OrderKey::of(&retry)),
+            _ => self.presume_repaid(send),
         }
-        self.discharged_for(send).is_some()
+        self.state(send).retry().is_some()
     }
 
     /// Takes a loser for an order that somebody pays after all the winners.
     pub(super) fn presume_repaid(&mut self, send: &BlockId) {
         if let Some(Loser { terms, order: None, .. }) = self.losers.get(send) {
-            self.add_order(*send, *terms, u32::MAX);
+            self.add_order(*terms, OrderKey::of_winner(*send, u32::MAX));
         }
     }
 
-    fn add_order(&mut self, send: BlockId, terms: Terms, paid_from: u32) {
-        let orders = self.orders.entry(terms).or_default();
-        orders.push(Order { send, paid_from, subtrees: BTreeMap::new() });
-        let index = orders.len() - 1;
-        if let Some(loser) = self.losers.get_mut(&send) {
-            loser.assign(send, orders, index);
+    fn rivals_from(&self, send: &BlockId, paid_from: u32) -> impl Iterator<Item = Rival> {
+        self.losers.get(send).into_iter().flat_map(move |loser| {
+            let first = OrderKey::of_winner(BlockId::FIRST, loser.fork.max(paid_from));
+            let orders = self.orders.get(&loser.terms).into_iter().flat_map(move |orders| orders.range(first..));
+            orders.map(|(key, order)| order.as_rival_of(key, loser))
+        })
+    }
+
+    /// The orders that a discharge may mean. A winner's comes first, and waived losers can have its sequence number too.
+    fn named_rivals(&self, Discharge { loser, retry }: Discharge) -> impl Iterator<Item = Rival> {
+        let loser = self.losers.get_key_value(&loser).into_iter();
+        loser.flat_map(move |(send, _)| self.rivals_from(send, retry)).take_while(move |it| it.paid_from == retry)
+    }
+
+    fn discharge_for(&mut self, discharge: Discharge, is_allowed: impl Fn(&Rival) -> bool) {
+        let retry = self.named_rivals(discharge).find(|rival| !rival.is_taken && is_allowed(rival));
+        if let Some(retry) = retry
+            && self.state(&discharge.loser) == OrderState::Open
+        {
+            self.assign(&discharge.loser, OrderKey::of(&retry));
         }
     }
 
-    fn try_assign(&mut self, send: &BlockId, index: usize) {
+    fn waive(&mut self, send: &BlockId) {
         let Some(loser) = self.losers.get_mut(send) else { return };
-        let Some(orders) = self.orders.get_mut(&loser.terms) else { return };
-        let rival = orders[index].as_rival_of(loser);
-        if loser.order.is_none() && rival.paid_from >= loser.fork && !rival.is_taken {
-            loser.assign(*send, orders, index);
+        loser.is_waived = true;
+        if let Loser { terms, order: None, .. } = *loser {
+            self.add_order(terms, OrderKey { paid_from: send.seq, is_by_waiver: true, send: *send });
         }
     }
-}
 
-impl Loser {
-    fn assign(&mut self, id: BlockId, orders: &mut [Order], index: usize) {
-        self.order = Some(index);
-        orders[index].subtrees.insert(self.subtree.start, (self.subtree.end, id));
+    fn add_order(&mut self, terms: Terms, key: OrderKey) {
+        self.orders.entry(terms).or_default().insert(key, Order::default());
+        self.assign(&key.send, key);
+    }
+
+    fn assign(&mut self, send: &BlockId, key: OrderKey) {
+        let Some(loser) = self.losers.get_mut(send) else { return };
+        let order = self.orders.get_mut(&loser.terms).and_then(|orders| orders.get_mut(&key));
+        order.expect("a rival is listed").subtrees.insert(loser.subtree.start, (loser.subtree.end, *send));
+        loser.order = Some(key);
     }
 }
 
@@ -261,7 +351,8 @@ fn place(sends: &[(Sent, After)]) -> BTreeMap<BlockId, Loser> {
         *next = subtree.end;
         placed.push((fork, subtree.start + 1));
         if Purpose::is_ordinary(sent.purpose) {
-            losers.insert(sent.id, Loser { terms: (sent.to, sent.amount), fork, subtree, order: None });
+            let terms = (sent.to, sent.amount);
+            losers.insert(sent.id, Loser { terms, fork, subtree, order: None, is_waived: false });
         }
     }
     losers

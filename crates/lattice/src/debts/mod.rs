@@ -7,7 +7,7 @@
 //! | Module | Works out |
 //! |---|---|
 //! | `sends` | what a send lacks, and whether it makes another send good |
-//! | [`lost`] | which lost sends are discharged. Light wallets use it too. |
+//! | [`lost`] | how the order of each lost send stands. Light wallets use it too. |
 //! | `declarations` | what payees and the agency have said of them |
 //! | `book` | one account's lost and short debts |
 //! | `excuses` | how much of a short debt is excused |
@@ -125,6 +125,7 @@ pub struct Debts<'a, S> {
     most_losers: u32,
     books: RefCell<BTreeMap<Acct, Rc<Book>>>,
     payouts: RefCell<BTreeMap<Acct, Payouts>>,
+    waived_bearers: RefCell<BTreeMap<Acct, Rc<BTreeSet<Ref>>>>,
     settled: OnceCell<Box<Self>>,
     reads: Cell<u64>,
 }
@@ -171,8 +172,8 @@ impl Debt {
 impl<'a, S: BlockStore> Debts<'a, S> {
     /// The debts in all that a lattice holds. It must be up to date.
     pub fn new(lattice: &'a Lattice<S>) -> Self {
-        let (books, payouts, settled, reads) = Default::default();
-        Self { lattice, is_settled: false, most_losers: MOST_LOSERS, books, payouts, settled, reads }
+        let (books, payouts, waived_bearers, settled, reads) = Default::default();
+        Self { lattice, is_settled: false, most_losers: MOST_LOSERS, books, payouts, waived_bearers, settled, reads }
     }
 
     /// The debts in its anchored blocks and final losers alone.
@@ -201,7 +202,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
     /// so only this is paid for it without a person's decision.
     pub fn surely_lost(&self, account: Acct) -> Vec<Debt> {
         let (mut debts, (mut orders, declared)) = (self.lost(account), self.orders_and_declarations(account));
-        declared.add_payees_to(&mut orders);
+        orders.hear_payees(&declared.retried);
         for loser in self.book(account).lost.iter().filter(|loser| loser.is_upheld || self.repaid(loser.send.at) > 0) {
             orders.presume_repaid(&self.lattice.id(loser.send.at));
         }

@@ -43,7 +43,7 @@ pub fn is_return(network: &Network, payer: &Address, to: &Address, purpose: Opti
 
 impl<S: BlockStore> Debts<'_, S> {
     /// What an open account has yet to give back, for itself and for the closed accounts whose last heir it is.
-    /// An heir's wallet pays unasked only up to what has come from that account.
+    /// An heir's wallet pays unasked only up to what has reached her from that account.
     pub fn returns(&self, account: Acct) -> Vec<Liability> {
         let (lattice, agency) = (self.lattice, self.lattice.network().agency_address());
         let mut returns = Vec::new();
@@ -52,7 +52,8 @@ impl<S: BlockStore> Debts<'_, S> {
         }
         for payee in self.predecessors(account).into_iter().chain([account]) {
             let excess = self.settled_view().excess(payee);
-            let mut unasked = if payee == account || excess.is_empty() { u64::MAX } else { self.forwarded(payee) };
+            let path = if excess.is_empty() { Vec::new() } else { self.closings_between(payee, account) };
+            let mut unasked = path.into_iter().map(|closed| self.forwarded(closed)).fold(u64::MAX, u64::min);
             for (grant, cents) in excess {
                 let own = self.returns_of(account, &grant);
                 let signers = self.heirs(payee).into_iter().chain([payee]);
@@ -138,11 +139,5 @@ impl<S: BlockStore> Debts<'_, S> {
         let mut sends = Vec::from_iter(winners.filter_map(|at| self.send(at)));
         sends.sort_by_key(|send| send.seq);
         sends
-    }
-
-    /// What the ledger has passed on from a closed account.
-    fn forwarded(&self, closed: Acct) -> u64 {
-        let after_close = self.lattice.winners(closed).iter().rev().take_while(|at| self.lattice.is_past_close(*at));
-        total(after_close.filter_map(|at| self.send(at)).map(|send| self.lattice.moved(send.at)))
     }
 }

@@ -35,6 +35,12 @@ pub(super) enum Price {
 /// A send, followed by the send that it repays, and so on.
 pub(super) struct RepaymentChain(Vec<Send>);
 
+impl RepaymentChain {
+    pub fn sends(&self) -> impl Iterator<Item = &Send> {
+        self.0.iter()
+    }
+}
+
 /// The name under which the agency pays out what a forced send has forfeited. It may do so in several parts.
 pub fn forfeit_name(network: &Network, forced: &BlockId) -> Hash {
     name_for(network, FORFEIT_TAG, forced)
@@ -84,6 +90,10 @@ impl Send {
 
     pub fn has_name(&self) -> bool {
         matches!(self.purpose, Some(Purpose::Name(_)))
+    }
+
+    pub fn is_refund(&self) -> bool {
+        matches!(self.purpose, Some(Purpose::Refunds(_)))
     }
 
     pub fn is_forfeit_payout(&self) -> bool {

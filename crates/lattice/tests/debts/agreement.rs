@@ -43,6 +43,7 @@ impl Economy {
         let purpose = match *purpose {
             ["repays" | "grants", send, face] => Some(Purpose::Repays { send: self.id(send), face: amount(face) }),
             ["forfeit", send] => Some(Purpose::Name(forfeit_name(&self.fixture.network.clone(), &self.id(send)))),
+            ["refunds", sale] => Some(Purpose::Refunds(self.id(sale))),
             ["name", name] => Some(Purpose::Name(hash(name))),
             _ => None,
         };
@@ -215,6 +216,23 @@ fn debts_agree_with_the_model_on_hostile_economies() {
 #[test]
 fn debts_agree_with_the_model_when_missing_sends_are_granted() {
     assert!(compare(&["missing", "0", &seeds()])["returns"] > 0);
+}
+
+#[test]
+fn debts_agree_with_the_model_through_waivers_refunds_and_chains_of_heirs() {
+    assert!(compare(&["orders", "0", &seeds()])["inherited"] > 0);
+}
+
+#[test]
+fn in_the_model_each_order_is_paid_once_and_every_planted_mistake_shows() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/debts/model/orders.py");
+    let run =
+        |mistake| Command::new("python3").args(["-B", script, "0", SEEDS]).env("BREAK", mistake).output().unwrap();
+    let sound = run("");
+    assert!(sound.status.success(), "{sound:?}");
+    for mistake in ["waivers-pay-nothing", "bounced-outlives-waiver", "excuse-refunds", "second-heir-pays"] {
+        assert!(String::from_utf8(run(mistake).stdout).unwrap().contains("BROKEN"), "{mistake}");
+    }
 }
 
 #[test]

@@ -65,11 +65,16 @@ impl Owner {
         payable.filter(move |debt| debt.owed() > 0 || !is_answered(&debt.send))
     }
 
-    /// How many orders with a lost send's payee and amount she has paid or repaid since its fork, as of the last review.
+    /// How many orders with a lost send's payee and amount are paid, repaid or waived since its fork, as of the last review.
     /// The debts at that price that come first count too, so that each question has its own answer.
     pub fn paid_alike(&self, send: &BlockId) -> usize {
         let ahead = self.retries.review.ahead.get(send).copied().unwrap_or(0);
         self.debts.liabilities.orders.rivals(send).count() + ahead
+    }
+
+    /// How many of those only a waiver pays. Only she knows whether its payee had cash for it, or one of the other payments.
+    pub fn waived_alike(&self, send: &BlockId) -> usize {
+        self.debts.liabilities.orders.rivals(send).filter(|rival| rival.is_by_waiver).count()
     }
 
     /// Her latest short send at an order's price that is still owed. It will be made good, so the order may pay twice.

@@ -169,7 +169,7 @@ impl Owner {
             // A "Yes" to a question that the tags have answered meanwhile must not pay.
             let is_proved = finding != Finding::Doubtful && findings.are_discharges_proved;
             (debt.due, debt.optional) = (0, if is_proved { 0 } else { cents });
-            let is_answered = orders.discharged_for(&debt.send).is_some_and(|retry| !known.predates_tags(&retry));
+            let is_answered = orders.state(&debt.send).retry().is_some_and(|retry| !known.predates_tags(&retry));
             if is_proved || is_answered || known.is_declined(&debt.send) {
                 review.retried.insert(debt.send);
             } else {
@@ -227,6 +227,6 @@ impl Evidence for KnownOrders<'_> {
     }
 
     fn predates_tags(&self, retry: &Rival) -> bool {
-        retry.paid_from < self.owner.first_tagged()
+        !retry.is_by_waiver && retry.paid_from < self.owner.first_tagged()
     }
 }

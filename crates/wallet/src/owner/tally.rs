@@ -50,12 +50,13 @@ pub(super) struct Findings {
 /// Judges the unrepaid losers with one payee and amount. `orders` takes in the discharges that are to be signed.
 pub(super) fn judge(losers: &[BlockId], orders: &mut PaidOrders, evidence: &mut impl Evidence) -> Findings {
     let mut findings = vec![Finding::Unpaid; losers.len()];
-    let may_be_paid = |loser| orders.discharged_for(loser).is_some() || orders.rivals(loser).any(|it| !it.is_taken);
+    merge_retried_waivers(&losers[0], orders, evidence);
+    let may_be_paid = |loser| orders.state(loser).retry().is_some() || orders.rivals(loser).any(|it| !it.is_taken);
     if !losers.iter().any(may_be_paid) {
         return Findings { losers: findings, are_discharges_proved: true };
     }
     let (discharged, open): (Vec<_>, Vec<_>) =
-        losers.iter().enumerate().partition(|(_, loser)| orders.discharged_for(loser).is_some());
+        losers.iter().enumerate().partition(|(_, loser)| orders.state(loser).retry().is_some());
     let mut tally = Tally::new(&losers[0], orders, evidence);
     for (index, loser) in open {
         findings[index] = tally.judge_open(loser);
@@ -64,6 +65,17 @@ pub(super) fn judge(losers: &[BlockId], orders: &mut PaidOrders, evidence: &mut 
         findings[index] = tally.judge_discharged(loser);
     }
     Findings { losers: findings, are_discharges_proved: tally.fewest_spare >= 0 }
+}
+
+/// A payee may waive a loser just because its retry has paid her. If the tags show that, the waiver is no further payment.
+fn merge_retried_waivers(loser: &BlockId, orders: &mut PaidOrders, evidence: &mut impl Evidence) {
+    for waived in orders.waived_like(loser) {
+        let is_retry = |rival: &Rival| !rival.is_taken && evidence.compare(&waived, &rival.send) == Likeness::Same;
+        let retry = orders.rivals(&waived).find(is_retry);
+        if let Some(retry) = retry {
+            orders.merge_waived(&waived, &retry);
+        }
+    }
 }
 
 struct Tally<'a, E> {

@@ -448,6 +448,66 @@ def the_agency_overrules_a_false_discharge_and_nobody_else_can(w):
     assert w.has("A") == [16]
 
 
+def lose_purchase_and_all_money(w):
+    """A buys from C for 10 in the hamlet, loses her disk, and spends all of it in town."""
+    loser = w.buy("A", HAMLET, "C", 10)
+    w.wipe("A"), w.buy("A", TOWN, "B", 10), w.settle(), w.meet()
+    return loser
+
+
+@case(A=10, X=10)
+def a_waiver_ends_a_debt_whose_repayment_has_bounced(w):
+    loser = lose_purchase_and_all_money(w)
+    w.phone("A", HAMLET), w.defraud("A", 10), w.tend(w.phone("A", HAMLET)), w.meet()
+    assert w.ledger.arrears("A") == 10
+    w.say("owner", TOWN, "C", loser, WAIVED), w.meet(), w.grant("A", 50), w.finish()
+    assert w.has("A", "C") == [50, 0] and not w.ledger.is_flagged("A")
+
+
+@case(A=10, X=10)
+def a_waiver_takes_no_excuse_from_a_later_purchase(w):
+    w.say("owner", TOWN, "C", lose_purchase_and_all_money(w), WAIVED), w.meet()
+    w.phone("A", HAMLET), w.defraud("A", 10)
+    assert w.buy("A", HAMLET, "C", 10)
+    w.meet(), w.grant("A", 50), w.finish()
+    assert w.has("A", "C") == [50, 0] and not w.ledger.is_flagged("A")
+
+
+@case(A=50)
+def a_waiver_pays_an_order_that_has_lost_twice(w):
+    first = w.buy("A", HAMLET, "C", 10)
+    w.pay(Phone("A", VILLAGE), 0)
+    w.wipe("A"), w.buy("A", TOWN, "B", 3), w.settle(), w.meet()
+    w.say("owner", TOWN, "C", first, WAIVED), w.meet(), w.finish()
+    assert w.has("A", "C") == [47, 0] and not w.ledger.is_flagged("A")
+
+
+@case(A=50)
+def a_waived_loser_takes_no_retry_from_another_of_a_closed_account(w):
+    first, second = w.buy("A", HAMLET, "C", 10), w.buy("A", HAMLET, "C", 10)
+    w.wipe("A"), w.pay(w.phone("A"), 1), w.settle(), w.meet()
+    w.say("owner", TOWN, "C", first, WAIVED), w.meet(), w.drown("A"), w.close("A"), w.finish()
+    assert w.has("C") == [10] and second in dict(w.ledger.lost_debts("A"))
+
+
+@case(A=9, X=10)
+def a_refund_that_bounces_is_due(w):
+    sale = w.buy("A", TOWN, "C", 9)
+    w.meet(), w.buy("C", TOWN, "B", 9), w.meet()
+    w.phone("C", HAMLET), w.defraud("C", 10), w.refund(w.phone("C", HAMLET)), w.meet()
+    assert [*w.refunds.values()] == [sale.id] and w.ledger.arrears("C") == 9
+    w.grant("C", 50), w.finish()
+    assert w.has("A", "C") == [9, 41]
+
+
+@case(X=10)
+def a_second_heir_pays_only_from_what_has_reached_her(w):
+    bounce(w), w.replace_key("A"), w.close("X"), w.run_agency(), w.settle()
+    assert w.ledger.arrears("A1") == 10
+    w.spend(w.phone("A")), w.settle(), w.grant("A1", 4), w.drown("A"), w.close("A1", "E"), w.grant("E", 50), w.finish()
+    assert w.has("E") == [50] and not w.ledger.is_flagged("E")
+
+
 # Failures seen on real processes
 
 

@@ -1,6 +1,6 @@
 """Plays the model's economies for `../agreement.rs`, which checks that the Rust agrees.
 
-    compare.py cases | (hostile | honest | restores | missing) FIRST_SEED SEEDS
+    compare.py cases | (hostile | honest | restores | orders | missing) FIRST_SEED SEEDS
 
 The model draws its hashes at random, and the lowest hash wins a fork. So this prints an economy's blocks, reads
 their real hashes back, and judges each state again under those. Blocks are named by their index.
@@ -15,6 +15,7 @@ from cases import CASES, Story
 from debts import Discharge, Grant, View
 from fuzz import World
 from missing import GrantingWorld
+from orders import Misfortunes
 
 import rule
 
@@ -41,6 +42,10 @@ class RecordedGrantingWorld(GrantingWorld, RecordedWorld):
     pass
 
 
+class RecordedMisfortunes(Misfortunes, RecordedWorld):
+    pass
+
+
 def economies(kind: str, first: str = "0", count: str = "0") -> Iterator[tuple[str, RecordedWorld]]:
     if kind == "cases":
         for case, funds in CASES:
@@ -48,10 +53,12 @@ def economies(kind: str, first: str = "0", count: str = "0") -> Iterator[tuple[s
                 case(story := RecordedStory(seed, funds))
                 yield f"{case.__name__}/{seed}", story
     for seed in range(int(first), int(first) + int(count)):
-        if kind == "missing":
-            granting = RecordedGrantingWorld(seed, Counter())
-            granting.run()
-            yield f"{kind}/{seed}", granting
+        if kind in ("missing", "orders"):
+            special = (
+                RecordedGrantingWorld(seed, Counter()) if kind == "missing" else RecordedMisfortunes(seed, Counter())
+            )
+            special.run()
+            yield f"{kind}/{seed}", special
             continue
         world = RecordedWorld(seed, Counter(), hostile=kind == "hostile", restores=kind == "restores")
         world.run()
@@ -68,6 +75,8 @@ def print_blocks(world: World, index: dict[str, int]) -> None:
             purpose = f"discharges {index[discharge.loser]} {discharge.retry}"
         elif id in world.forfeits:
             purpose = f"forfeit {index[world.forfeits[id]]}"
+        elif id in world.refunds:
+            purpose = f"refunds {index[world.refunds[id]]}"
         elif id in world.names:
             purpose = f"name {world.names[id]}"
         source = index.get(block.source, block.source or "-")
@@ -95,7 +104,9 @@ def judge_again(world: World, real: dict[str, str], ids: set[str], counted: int)
     notes = {real[id]: note._replace(send=real[note.send]) for id, note in world.notes.items()}
     names = {real[id]: name for id, name in world.names.items()}
     discharges = {real[id]: Discharge(real[it.loser], it.retry) for id, it in world.discharges.items()}
-    return View(blocks, notes, names, {real[id]: real[forced] for id, forced in world.forfeits.items()}, discharges)
+    forfeits = {real[id]: real[forced] for id, forced in world.forfeits.items()}
+    refunds = {real[id]: real[sale] for id, sale in world.refunds.items()}
+    return View(blocks, notes, names, forfeits, discharges, refunds)
 
 
 def print_answers(view: View, index: dict[str, int]) -> None:

@@ -1,10 +1,12 @@
 """Debts, arrears and closed accounts: pure functions of the blocks held, on top of the unchanged rule.
 
 A repayment is a send with a `Note`, and a discharge a send with a `Discharge`. So is a payee's waiver, and the agency's
-ruling that a loser is still owed. Their hashes cover those. A `close` names the heir in `to`. The rule reads none.
+ruling that a loser is still owed. A refund is an ordinary send that names a sale.
+Their hashes cover those. A `close` names the heir in `to`. The rule reads none.
 """
 
 import os
+from bisect import insort
 from collections import Counter, defaultdict, namedtuple
 from functools import cached_property
 
@@ -15,7 +17,7 @@ BREAK = os.environ.get("BREAK")  # plants one mistake; fuzz.py lists them
 Note = namedtuple("Note", "send face")  # the send that is made good, and the amount of the original order
 Discharge = namedtuple("Discharge", "loser retry")  # a lost send, and the sequence number of the winner for its order
 WAIVED, UPHELD = "waived", "upheld"  # what a waiver and a ruling have in place of a retry
-PaidOrder = namedtuple("PaidOrder", "send price paid_from losers")  # see View.paid_orders
+PaidOrder = namedtuple("PaidOrder", "paid_from by_waiver send price losers")  # see View.paid_orders
 
 
 class Grant(Note):
@@ -35,10 +37,10 @@ def up_to(most, debts):
 
 class View:
     """What one device holds, judged. Of the agency's sends, `names` has each grant's name, and `forfeits` the
-    forced send that a payout is for."""
+    forced send that a payout is for. `refunds` has each refund's sale."""
 
-    def __init__(self, blocks, notes, names, forfeits, discharges):
-        self.discharges, self.orders = discharges, {}
+    def __init__(self, blocks, notes, names, forfeits, discharges, refunds):
+        self.discharges, self.refunds, self.orders = discharges, refunds, {}
         self.blocks, self.notes, self.names, self.forfeits = blocks, notes, names, forfeits
         self.results = rule.decide(blocks)
         self.chain, self.losers, self.heir, self.inbox = defaultdict(list), defaultdict(list), {}, defaultdict(list)
@@ -56,7 +58,7 @@ class View:
         blocks = {id: b for id, b in self.blocks.items() if b.anchored or self.results[id].final}
         if len(blocks) == len(self.blocks):
             return self
-        return View(blocks, self.notes, self.names, self.forfeits, self.discharges)
+        return View(blocks, self.notes, self.names, self.forfeits, self.discharges, self.refunds)
 
     def balance(self, account):
         return sum(rule.change(b, self.results[b.id]) for b in self.chain[account])
@@ -115,9 +117,9 @@ class View:
         return UPHELD in self.said_of(loser, AGENCY) and BREAK != "no-rulings"
 
     def paid_orders(self, account, own=False):
-        """The orders that her winners pay: each ordinary winner, and each loser that they repay. `paid_from` is the
-        sequence number of the first such winner, and `losers` are the lost sends that were for that order.
-        With `own`, it leaves out what her payees have said, as her wallet does."""
+        """The orders that are paid: each ordinary winner, each loser that winners repay, and each other waived loser.
+        `paid_from` is the sequence number of the first such winner, or else of the waived loser. `losers` are the lost
+        sends that were for that order. With `own`, it leaves out her payees' discharges, as her wallet does."""
         if (account, own) in self.orders:
             return self.orders[account, own]
         orders, lost = [], {b.id: b for b in self.lost_sends(account)}
@@ -125,37 +127,54 @@ class View:
         for b in sends:
             named, price = self.named(b), self.price(b)
             if self.is_ordinary(b):
-                orders.append(PaidOrder(b.id, price, b.seq, []))
-            elif (named, price) in [order[:2] for order in orders]:
+                orders.append(PaidOrder(b.seq, False, b.id, price, []))
+            elif (named, price) in [(order.send, order.price) for order in orders]:
                 pass
             elif named in lost and self.price(lost[named]) == price:
-                orders.append(PaidOrder(named, price, b.seq, [lost[named]]))
+                orders.append(PaidOrder(b.seq, False, named, price, [lost[named]]))
             elif named.startswith(account + ".") and named not in self.blocks and b.amount == price[1]:
-                orders.append(PaidOrder(named, price, b.seq, []))
-        for b in sends:
-            loser, retry = self.discharges.get(b.id, (None, None))
-            if loser not in lost or retry in (WAIVED, UPHELD) or self.is_upheld(lost[loser]):
-                continue
-            if retry < b.seq and all(lost[loser] not in order.losers for order in orders):
-                for order in orders:
-                    if order.paid_from == retry and self.may_be_for(lost[loser], order):
-                        order.losers.append(lost[loser])
+                orders.append(PaidOrder(b.seq, False, named, price, []))
+        said = [(b.seq, *self.discharges[b.id]) for b in sends if b.id in self.discharges]
+        said = [(seq, lost[id], retry) for seq, id, retry in said if id in lost and retry not in (WAIVED, UPHELD)]
+        said = [(seq, loser, retry) for seq, loser, retry in said if not self.is_upheld(loser)]
+        for seq, loser, retry in said:
+            self.assign(orders, loser, [it for it in orders if it.paid_from == retry < seq])
+        for b in lost.values():
+            if self.is_waived(b) and all(b not in order.losers for order in orders) and BREAK != "waivers-pay-nothing":
+                orders.append(PaidOrder(b.seq, True, b.id, self.price(b), [b]))
+        orders.sort()
+        for _, loser, retry in said:
+            self.assign(orders, loser, [it for it in orders if it.paid_from == retry and it.by_waiver])
         if not own:
             self.add_payees_words(orders, [b for b in lost.values() if not self.is_upheld(b)])
         self.orders[account, own] = orders
         return orders
 
+    def assign(self, orders, loser, named):
+        """Takes a loser that has no order for the first of the `named` ones that it may be for."""
+        free = [order for order in named if self.may_be_for(loser, order)]
+        if free and all(loser not in order.losers for order in orders):
+            free[0].losers.append(loser)
+
     def add_payees_words(self, orders, losers):
-        """A payee may say which winner was a loser's retry. A loser that she waives is taken for any such winner's.
-        The payer's own discharges go by number, so after one of those no winner at its price is known to be free."""
+        """A payee may say which winner was a loser's retry. The payer's own discharges go by number, so after one of
+        those no winner at its price is known to be free."""
         counted = [order for order in orders if any(b.id != order.send for b in order.losers)]
-        words = [(b, retry) for b in losers for retry in self.said_of(b, b.to) if retry != UPHELD]
-        for loser, retry in sorted(words, key=lambda word: word[1] == WAIVED):
+        for loser, retry in [(b, retry) for b in losers for retry in self.said_of(b, b.to)]:
             rivals = [it for it in orders if it.price == self.price(loser) and it.paid_from >= self.fork(loser)]
-            is_counted = any(it in counted for it in rivals) and BREAK != "payee-recounts"
-            free = [it for it in rivals if not it.losers and retry in (WAIVED, it.paid_from)]
-            if free and not is_counted and all(loser not in order.losers for order in orders):
-                free[0].losers.append(loser)
+            if not any(it in counted for it in rivals) or BREAK == "payee-recounts":
+                self.assign(orders, loser, [it for it in rivals if not it.losers and it.paid_from == retry])
+
+    def stands_for_waived_order(self, winner):
+        """Whether it is the retry or a repayment of an order that is waived. Nothing is then owed for it."""
+        send = None if self.is_grant(winner) or BREAK == "bounced-outlives-waiver" else winner
+        while send and self.price(send) == self.price(winner):
+            if winner.account not in [send.account, *self.heirs(send.account)]:
+                break
+            if any(it.send == send.id and any(map(self.is_waived, it.losers)) for it in self.paid_orders(send.account)):
+                return True
+            send = self.blocks.get(self.named(send))
+        return False
 
     def may_be_for(self, loser, order):
         """A wallet refuses to repeat an order that its own branch has paid, so no branch has one order twice."""
@@ -188,13 +207,13 @@ class View:
         orders, sure = [order._replace(losers=[*order.losers]) for order in self.paid_orders(account)], []
         for b in self.lost_sends(account):
             if (self.repaid(b) or self.is_upheld(b)) and all(b not in order.losers for order in orders):
-                orders.append(PaidOrder(b.id, self.price(b), float("inf"), [b]))
+                insort(orders, PaidOrder(float("inf"), False, b.id, self.price(b), [b]))
         for b, cents in self.lost_debts(account):
             if not self.repaid(b) and not self.is_upheld(b):
                 if order := next((order for order in orders if self.may_be_for(b, order)), None):
                     order.losers.append(b)
                     continue
-                orders.append(PaidOrder(b.id, self.price(b), float("inf"), [b]))
+                insort(orders, PaidOrder(float("inf"), False, b.id, self.price(b), [b]))
             sure.append((b, cents))
         return sure
 
@@ -225,6 +244,7 @@ class View:
     def shortfalls(self, account):
         """(send, cents) for winners that have moved too little so far, less what repays them."""
         sends = [b for b in self.chain[account] if b.kind == "send" and self.shortfall(b)]
+        sends = [b for b in sends if not self.stands_for_waived_order(b)]
         return [(b, cents) for b in sends if (cents := self.shortfall(b) - self.repaid(b)) > 0]
 
     def short_debts(self, account):
@@ -273,7 +293,7 @@ class View:
             if b.id == failed.id or self.makes_good(b, failed)
         )
         for b in (b for who in debtors for b in self.chain[who] if self.results[b.id].forfeited):
-            if b.id == failed.id or self.makes_good(b, failed):
+            if b.id == failed.id or self.makes_good(b, failed) and not self.stands_for_waived_order(b):
                 unrepaid = max(0, b.amount - self.results[b.id].moved - self.topped_up(b))
                 cents += max(0, min(self.forfeited(b), unrepaid) - sum(p.amount for p in self.paid_out(b, b.to)))
         for b, owed in self.lost_debts(failed.account):
@@ -297,6 +317,7 @@ class View:
     def excused(self, account):
         """For each short send, the cents that it lacks only because somebody still owes them to her."""
         charges = self.charges(account, self.shortfall)
+        charges = [it for it in charges if it[0].id not in self.refunds or BREAK == "excuse-refunds"]
         return Counter({b.id: cents for b, _, cents in charges if not self.stands_in(b) or BREAK == "excuse-stand-ins"})
 
     def charges(self, account, charge):
@@ -310,6 +331,9 @@ class View:
                 for failed in filled:
                     if self.makes_good(source, failed) and BREAK != "old-gaps":
                         filled[failed] = max(0, filled[failed] - moved)
+                waived = [it for it in reversed(filled.items()) if self.is_waived_rival(it[0], source)]
+                for failed, cents in up_to(moved, waived):
+                    filled[failed] -= cents
                 if gap := self.shortfall(source) + self.forfeited(source):
                     owed = min(gap, self.outstanding(source))
                     if BREAK == "waived-gaps" and self.is_waived(source):
@@ -330,6 +354,11 @@ class View:
                 cents = min(lacks, still_open)
                 still_open -= cents
                 yield block, charge(block) - lacks, cents
+
+    def is_waived_rival(self, failed, winner):
+        """Whether no device shows both a waived loser and this winner as applied, which makes no other send good."""
+        is_waived = failed in self.lost_sends(winner.account) and self.is_waived(failed)
+        return is_waived and self.fork(failed) <= winner.seq and not self.stands_in(winner)
 
     def passable(self, account):
         """For each short send, the cents that it failed to move because of income that has been made good since.
@@ -420,10 +449,42 @@ class View:
     def heirs_blocks(self, account):
         return [block for heir in self.heirs(account) for block in self.chain[heir]]
 
+    def predecessors(self, account):
+        """The closed accounts whose last heir she is, the nearest first, and then by the hash of each `open`."""
+        found = [] if account in self.heir else [account]
+        for heir in found:
+            found += [old for old in self.heir if self.heir[old] == heir]
+        return sorted(found[1:], key=lambda old: (len([*self.heirs(old)]), self.chain[old][0].id.split(".")[-1]))
+
+    def between(self, old, heir):
+        """The closed accounts that money passes on its way to an heir."""
+        path = [old, *self.heirs(old)]
+        return path[: path.index(heir)]
+
     def inherited(self, account):
-        """The due short debts of the accounts that she is heir to, up to the final money that came with them."""
-        for old in self.heir:
-            if [*self.heirs(old)][-1] == account and (debts := self.due_short(old)):
+        """The due short debts of the accounts that she is heir to, as far as their money has reached her."""
+        predecessors = self.predecessors(account)
+        left = {old: self.forwarded(old) + self.settled.balance(old) for old in predecessors}
+        for old in predecessors:
+            own = {b.id for b in self.chain[old]}
+            for b in (b for b in self.heirs_blocks(old) if self.named(b) in own):
+                for closed in self.between(old, b.account):
+                    left[closed] -= b.amount
+        for send, cents in self.covered_by_estates(predecessors):
+            path = self.between(send.account, account) if BREAK != "second-heir-pays" else []
+            if (cents := min([cents, *(left[closed] for closed in path)])) > 0:
+                for closed in path:
+                    left[closed] -= cents
+                yield send, cents
+
+    def forwarded(self, old):
+        after_close = self.chain[old][[b.kind for b in self.chain[old]].index("close") :]
+        return sum(self.results[b.id].moved for b in after_close if b.kind == "send")
+
+    def covered_by_estates(self, predecessors):
+        """Their due short debts, each up to the final money that its own account had."""
+        for old in predecessors:
+            if debts := self.due_short(old):
                 came, failed, is_closed = 0, [], False
                 for block, source in self.claims(old):
                     is_closed |= block.kind == "close"
@@ -472,7 +533,7 @@ class View:
     def without_grants(self):
         """The same, in which those grants name nothing."""
         notes = {id: note for id, note in self.notes.items() if not isinstance(note, Grant)}
-        return View(self.blocks, notes, self.names, self.forfeits, self.discharges)
+        return View(self.blocks, notes, self.names, self.forfeits, self.discharges, self.refunds)
 
     def lacks(self, send):
         """What its payee has yet to get for it. A waiver has brought her nothing."""

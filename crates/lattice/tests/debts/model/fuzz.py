@@ -5,7 +5,7 @@
 
 With `restores` nobody cheats, there are two prices and two payees, and disks are lost all the time.
 
-BREAK plants one mistake, which must fail here or in cases.py:
+BREAK plants one mistake, which must fail here, in cases.py or in orders.py:
     all-short         every short debt is due, so victims are flagged
     forks-only        no short debt is due
     pool              short debts are due up to the repayments that came, less those passed on
@@ -29,6 +29,10 @@ BREAK plants one mistake, which must fail here or in cases.py:
     one-for-all       one winner can discharge several losers of one branch
     anybody-waives    a waiver, or a ruling, counts whoever has signed it
     waived-gaps       a waived loser leaves no gap
+    waivers-pay-nothing      a waived loser is no paid order, so another send for that order is repaid
+    bounced-outlives-waiver  a repayment or a retry that has bounced is still owed once its order is waived
+    excuse-refunds    a refund that bounces can be excused
+    second-heir-pays  an heir pays a debt from money that an earlier heir has spent
     payee-recounts    a payee's discharge counts though the payer has discharged another loser at that price
     no-rulings        a discharge counts though the agency has ruled that the loser is still owed
     repay-repayments  a lost repayment is a debt
@@ -45,7 +49,7 @@ import sys
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from debts import AGENCY, BREAK, UPHELD, WAIVED, Discharge, Note, View, up_to
+from debts import AGENCY, BREAK, UPHELD, WAIVED, Discharge, Note, View, total, up_to
 from standing import conflicts, is_risky, standing
 
 import rule
@@ -70,6 +74,7 @@ class World:
         self.tags_kept = self.rng.choice((0, 0.7, 1, 1))  # the share of order tags that a witness can give back
         self.waits_for_tags = self.tags_kept == 1 and seed % 2 == 0  # she answers no question
         self.asked = set()  # the payer, payee and amount of each question that has been answered
+        self.refunds = {}  # each refund's sale
         self.forgiven = set()  # the orders of the losers that honest payees have waived
         self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
         self.forces = self.hostile and self.rng.random() < 0.3
@@ -98,7 +103,7 @@ class World:
     def judge(self, ids, counted):
         anchor = self.anchor
         blocks = {id: anchor[id] if id in anchor and anchor[id].anchored <= counted else self.made[id] for id in ids}
-        return View(blocks, self.notes, self.names, self.forfeits, self.discharges)
+        return View(blocks, self.notes, self.names, self.forfeits, self.discharges, self.refunds)
 
     def add(self, by, valley, account, prev, kind, to="", amount=0, source="", note=None):
         seq = prev.seq + 1 if prev else 0
@@ -230,7 +235,11 @@ class World:
                     is_paid = self.is_paid(view, known, b, alike, unmatched)
                     fewest, most = fewest - (not is_paid), most - (is_paid is False)
                     unmatched += [b] * (is_paid is False)
-                elif (repeats := self.is_paid(view, known, b, alike[:index])) is not False:
+                elif order.by_waiver:
+                    pass
+                elif (
+                    repeats := self.is_paid(view, known, b, [it for it in alike[:index] if not it.by_waiver])
+                ) is not False:
                     fewest, most, last_repeat = fewest + bool(repeats), most + 1, order.paid_from
         if last_repeat < view.fork(loser) or BREAK == "no-spares":
             return 0, 0, unmatched
@@ -260,7 +269,10 @@ class World:
         self.asked.add((phone.account[0], *view.price(loser)))
         lost = [b.id for b in view.lost_sends(phone.account) if view.price(b) == view.price(loser)]
         purchases = {self.order_of[id] for id in [*lost, *(it.send for it in alike)]}
-        return len(purchases) <= len(alike) and order
+        # She also knows which waivers were only for a purchase that she had paid again.
+        payments = [self.order_of[it.send] for it in alike if not it.by_waiver]
+        waivers = {self.order_of[it.send] for it in alike if it.by_waiver} - set(payments)
+        return len(purchases) <= len(payments) + len(waivers) and order
 
     def discharge(self, phone, loser, order):
         self.discharges[self.sign(phone, "send", phone.account, 1).id] = Discharge(loser.id, order.paid_from)
@@ -277,10 +289,12 @@ class World:
         if not self.tend(phone):
             return
         view = self.view(phone.valley)
-        losers = [b for who in self.addresses for b, _ in view.lost_debts(who) if b.to == phone.account]
+        losers = [b for who in self.addresses for b in view.lost_sends(who) if b.to == phone.account]
+        losers = [b for b in losers if view.outstanding(b)]
         for loser in (b for b in losers if b.id in self.order_of and view.results[b.id].final):
             winners = [b for b in view.chain[loser.account] if b.anchored and view.results[b.id].verdict == "applied"]
             retries = [b.seq for b in winners if self.order_of.get(b.id) == self.order_of[loser.id]]
+            retries = retries if loser in dict(view.lost_debts(loser.account)) else []
             if retries or self.rng.random() < 0.1:
                 phone.disk.add(self.say("owner", phone.valley, phone.account, loser, [*retries, WAIVED][0]).id)
                 self.seen["discharges by payees" if retries else "waivers"] += 1
@@ -310,6 +324,7 @@ class World:
         return debts
 
     def repay(self, phone, send, cents):
+        self.check_repayment(phone, send)
         return self.sign(phone, "send", send.to, cents, note=Note(send.id, self.view(phone.valley).price(send)[1]))
 
     def tend(self, phone, ask=False):
@@ -387,6 +402,27 @@ class World:
         if self.rng.random() < self.tags_kept:
             self.tagged.add(phone.keys[key])
         return self.made[phone.keys[key]]
+
+    def spend(self, phone):
+        """A light heir, whose wallet repays a closed account's debt only at a tap, cashes out what she inherits."""
+        view = self.view(phone.valley)
+        if view.admits_signature(view.chain[phone.account][-1]) and not view.is_stopped(phone.account):
+            for send in (b for b in view.unclaimed(phone.account) if b.anchored and b.account in view.heir):
+                self.sign(phone, "receive", source=send.id)
+                self.sign(phone, "send", AGENCY, send.amount)
+
+    def refund(self, phone):
+        """She gives back a final sale from whatever she has. The sale is the order's key, so it needs no tag."""
+        view = self.view(phone.valley)
+        sales = [b for b in view.inbox[phone.account] if b.id in self.order_of and b.id not in self.refunds]
+        sales = [b for b in sales if b.anchored and view.results[b.id].verdict == "applied"]
+        sales = [b for b in sales if b.id not in self.refunds.values() and b.account != phone.account]
+        for sale in sales[-1:]:
+            if refund := self.pay(phone, None, sale.account, sale.amount):
+                self.refunds[refund.id] = sale.id
+                self.tagged.add(refund.id)
+                self.views = [None] * 3
+                self.seen["refunds"] += 1
 
     def move(self, phone, valley):
         source, phone.valley = phone.valley, valley
@@ -731,6 +767,35 @@ class World:
             forgiven[self.sale(key)] += self.orders[key][2]
         return self.ordered() - forgiven - self.paid(view)
 
+    def check_repayment(self, phone, send):
+        """By the true orders: no wallet pays for an order that it knows to be waived, nor unasked beyond an estate."""
+        view, first = self.view(phone.valley), self.original(send)
+        if first.id in self.order_of and self.sale(self.order_of[first.id])[-1] is not None:
+            lost = view.lost_sends(first.account)
+            same = [b for b in lost if self.order_of.get(b.id) == self.order_of[first.id] and view.is_waived(b)]
+            # A waiver has no place in the payer's chain, so it cannot stand for a branch that forks after its loser.
+            # Nor does it say that a winner is the retry, which is owed if it bounces until a discharge has named it.
+            same = [b for b in same if first in lost and view.fork(first) <= b.seq]
+            assert not same or phone.account != first.account, "a waived order was paid again"
+        self.seen["repayments that were judged"] += 1
+
+    def check_estates(self, view):
+        for heir in {[*view.heirs(old)][-1] for old in view.heir} - {AGENCY}:
+            came = sum(view.results[b.id].moved for b in view.inbox[heir] if self.by[b.id] == "ledger")
+            came += sum(view.settled.balance(old) for old in view.predecessors(heir))  # the ledger forwards that next
+            assert total(view.inherited(heir)) <= came, "an heir owes more than she has inherited"
+            self.seen["second heirs"] += len(view.predecessors(heir)) > 1
+
+    def check_refunds(self, view):
+        """Whoever has money at the end has given back all that she promised to."""
+        unpaid = self.unpaid(view)
+        for id in self.refunds:
+            refund, sale = self.made[id], self.sale(self.order_of[id])
+            is_open = refund.account not in view.heir and refund.account not in self.gone
+            if is_open and view.balance(refund.account) and sale[-1] is not None:
+                assert not unpaid[sale], "a refund is unpaid though its payer has money"
+                self.seen["refunds that bounced"] += view.results[id].verdict == "unfunded"
+
     def check_payees_words(self, view):
         """A debt's payee can end it or contest it, and nobody else can."""
         said = {(view.blocks[id].account, *it) for id, it in self.discharges.items() if view.blocks[id].anchored}
@@ -753,6 +818,7 @@ class World:
 
     def check_never_twice(self, valley):
         view = self.view(valley)
+        self.check_estates(view)
         if self.paid(view) - self.ordered():
             # The one allowance: a node that lacks the checkpoint which rejected a send provisionally shows both.
             def is_early(b):
@@ -800,6 +866,7 @@ class World:
         )
         rule.check({id: b._replace(**view.results[id]._asdict()) for id, b in view.blocks.items()})
         self.check_payees_words(view)
+        self.check_refunds(view)
         unpaid = self.unpaid(view)
         seen["cents ordered"] += self.ordered().total()
         seen["cents unpaid"] += unpaid.total()
@@ -834,6 +901,7 @@ class World:
                 )
                 seen["victims who never forked"] += 1
                 came += sum(b.amount for b in view.blocks.values() if b.to == who and view.is_waived(b))
+                came += sum(b.amount for b in view.chain[who] if b.id in self.refunds)  # each gives back a final sale
                 wronged += taken > came + sum(view.refunded(b) for b in view.chain[who])
         seen["victims charged more than came back"] += wronged
         for old in view.heir:
@@ -898,7 +966,7 @@ class World:
             ):
                 counted += 1
             view = self.judge(arrival[:count], counted)
-            results, total = view.results, 0
+            results, money = view.results, 0
             assert self.judge(rng.sample(arrival[:count], count), counted).results == results, "order matters"
             for chain in view.chain.values():
                 balance, decided = 0, [b.seq for b in chain if results[b.id] != rule.WAITING]
@@ -909,14 +977,14 @@ class World:
                     assert not (b.source and results[b.id].moved) or results[b.source].verdict != "lost", (
                         "a loser was received"
                     )
-                total += balance
+                money += balance
             claimed = {b.source for b in view.blocks.values() if results[b.id].moved}
-            total += sum(
+            money += sum(
                 results[b.id].forfeited + results[b.id].moved * (b.id not in claimed)
                 for b in view.blocks.values()
                 if b.kind == "send"
             )
-            assert total == sum(results[b.id].moved for b in view.blocks.values() if b.kind == "mint"), (
+            assert money == sum(results[b.id].moved for b in view.blocks.values() if b.kind == "mint"), (
                 "money was made or lost"
             )
             for id, result in results.items():

@@ -23,6 +23,8 @@ pub struct DebtSums<'a> {
     /// The owner's lost ordinary sends.
     lost: BTreeMap<BlockId, Liability>,
     orders: PaidOrders,
+    /// See [`PaidOrders::waived_bearers`].
+    waived_bearers: BTreeSet<BlockId>,
 }
 
 /// A send in the owner's history.
@@ -36,13 +38,14 @@ struct Listed {
 
 impl<'a> DebtSums<'a> {
     pub(in crate::wallet) fn new(known: &'a KnownDebts, payments: &'a Payments) -> Self {
-        let (signed, delivered, lost, orders) = Default::default();
-        let mut sums = Self { known, payments, signed, delivered, lost, orders };
+        let (signed, delivered, lost, orders, waived_bearers) = Default::default();
+        let mut sums = Self { known, payments, signed, delivered, lost, orders, waived_bearers };
         for id in known.repayments.keys() {
             sums.add_repayment(id);
         }
         let losers = sums.lost_sends();
         sums.orders = sums.paid_orders(&losers);
+        sums.waived_bearers = sums.orders.waived_bearers().collect();
         let ordinary = losers.iter().filter(|(send, _)| send.repays.is_none());
         sums.lost = ordinary.map(|(send, _)| (send.id, sums.lost_liability(send))).collect();
         sums
@@ -111,9 +114,9 @@ impl<'a> DebtSums<'a> {
         let missing = self.missing(send);
         let delivered = self.delivered.get(&send.id).copied().unwrap_or(0);
         if let Some(debt) = self.lost.get(&send.id) {
-            let bearer = self.orders.discharged_for(&send.id).map_or(send.id, |rival| rival.send);
-            let owed = debt.owed().saturating_add(self.bounced_for(&bearer)).min(missing);
-            let owed = if self.known.waived.contains(&send.id) { 0 } else { owed };
+            let bearer = self.orders.state(&send.id).retry().map_or(send.id, |rival| rival.send);
+            let bounced = if self.waived_bearers.contains(&bearer) { 0 } else { self.bounced_for(&bearer) };
+            let owed = debt.owed().saturating_add(bounced).min(missing);
             return Owing { owed, due: owed, repaid: missing - owed };
         }
         let claim = self.payments.get(&send.id).and_then(|entry| entry.claim);
@@ -252,7 +255,8 @@ impl<'a> DebtSums<'a> {
         losers.extend(self.unsigned_losers());
         let Some(fork) = lost::first_fork(&losers) else { return PaidOrders::default() };
         let winners = Vec::from_iter(self.winners_from(fork).map(|send| self.sent(&send)));
-        PaidOrders::new(&losers, &winners, |named| self.listed(named).is_none_or(|send| send.has_lost()))
+        let waived = BTreeSet::from_iter(self.known.waived.iter().copied());
+        PaidOrders::new(&losers, &winners, &waived, |named| self.listed(named).is_none_or(|send| send.has_lost()))
     }
 
     /// Whether her own blocks leave room for a loser that a node holds with no signature.
@@ -281,9 +285,10 @@ impl<'a> DebtSums<'a> {
 
     fn lost_liability(&self, send: &Listed) -> Liability {
         let ((to, face), signed) = (send.price, self.signed_by(self.known.owner, &send.id));
-        let unrepaid = if self.known.waived.contains(&send.id) { 0 } else { self.missing(send).saturating_sub(signed) };
+        let state = self.orders.state(&send.id);
+        let unrepaid = if state.is_waived() { 0 } else { self.missing(send).saturating_sub(signed) };
         let is_upheld = |stated: &Liability| stated.send == send.id && stated.kind == LiabilityKind::Upheld;
-        let (kind, due) = match self.orders.discharged_for(&send.id) {
+        let (kind, due) = match state.retry() {
             // Only a node says that the agency has overruled her discharge, so her word pays it.
             _ if signed == 0 && self.known.statement.1.liabilities.iter().any(is_upheld) => (LiabilityKind::Upheld, 0),
             Some(_) => (LiabilityKind::Lost, 0),
