@@ -256,7 +256,7 @@ class Judge:
     def takings_of(self, owner: str) -> Json:
         income = [it for it in self.court.sends if it.to == owner and self.original(it.id) not in self.sale_of]
         refunds = {sale: self.court.end[it].amount for it, sale in self.sale_of.items() if it.startswith(owner)}
-        sales = sum(it.verdict == "applied" and it.amount > 0 and it.id not in self.repaid for it in income)
+        sales = len({self.original(it.id) for it in income if it.verdict == "applied" and it.amount > 0})
         taken, refunded = sum(it.moved for it in income), sum(refunds.values())
         return {"sales": sales, "taken": taken, "provisional": 0, "refunds": len(refunds), "refunded": refunded}
 

@@ -17,6 +17,7 @@ mod notes;
 mod notice;
 mod own_chain;
 mod paid_ahead;
+mod paid_once;
 mod power_cut;
 mod refunds;
 mod rig;

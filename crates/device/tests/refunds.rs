@@ -195,6 +195,41 @@ fn a_refund_that_has_lost_is_repaid_and_not_made_again() {
     }
 }
 
+/// The stall has spent her final money, and refunds from a payment that then loses. Its payer never repays her.
+#[test]
+fn a_refund_that_bounces_has_no_advice_and_counts_only_once_her_next_income_has_made_it_good() {
+    const CHEAT: usize = 4;
+    for kinds in ["LGlll", "LGFFF"] {
+        let (mut mesh, sale) = sell(kinds);
+        mesh.pay(STALL, GATEWAY, BALANCE + PRICE);
+        mesh.wait(30);
+        mesh.cut_off(STALL);
+        mesh.join(CHEAT, STALL);
+        mesh.wait(90);
+        let bad_money = mesh.pay(CHEAT, STALL, PRICE);
+        mesh.within(100, |mesh| mesh.is_claimed(STALL, &bad_money));
+        let id = refund(&mut mesh, &sale).unwrap();
+        mesh.wait(10);
+        mesh.lose_disk(CHEAT);
+        mesh.join(GATEWAY, CHEAT);
+        mesh.within(200, |mesh| mesh[CHEAT].may_sign());
+        mesh.pay(CHEAT, GATEWAY, BALANCE);
+        mesh.wait(30);
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(120);
+        let bounced = row(&mut mesh, CUSTOMER, &id);
+        assert_eq!((bounced.state.status.verdict, bounced.advice), (Verdict::Unfunded, None), "{kinds}");
+        assert_eq!(takings(&mut mesh, STALL, &[0, 2 * MINUTE])[0].refunded, 0, "{kinds}");
+
+        mesh.pay(GATEWAY, STALL, 2 * PRICE);
+        mesh.wait(60);
+        assert_eq!([CUSTOMER, STALL].map(|node| settled(&mesh, node)), [BALANCE, PRICE], "{kinds}");
+        assert_eq!(takings(&mut mesh, STALL, &[0, 2 * MINUTE])[0].refunded, PRICE, "{kinds}");
+        assert_eq!(takings(&mut mesh, CUSTOMER, &[0, 2 * MINUTE]), [Takings::default()], "{kinds}");
+        assert_eq!(row(&mut mesh, CUSTOMER, &sale).refund, Some(id), "{kinds}");
+    }
+}
+
 #[test]
 fn takings_are_dated_by_arrival_and_after_a_lost_disk_by_the_payers_clock() {
     for kinds in KINDS {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_device::{Device, Lookup};
-use kestrel_lattice::{Address, BlockId, FORWARDING_MINUTE, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, FORWARDING_MINUTE, Verdict};
 use kestrel_proof::Flag;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, History, Stage};
@@ -202,7 +202,7 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub refunds: Option<BlockId>,
-    /// If it is a sale that the owner has refunded, the id of that refund.
+    /// If it is a sale that its payee has refunded, the id of that refund.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub refund: Option<BlockId>,
@@ -287,6 +287,8 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub counted_for: Option<RequestName>,
+    /// If that request was opened for a larger amount, the cents that it asked for.
+    pub part_of: Option<u64>,
     /// For a payment to the owner, what a screen has recorded that it showed.
     pub served: Option<ServedBefore>,
     /// The sale that it is counted towards or names, until a screen has shown an answer for that.
@@ -479,6 +481,8 @@ impl<'a> View<'a> {
             undecided = cents.saturating_sub(state.moved + state.owing.owed + state.owing.repaid);
         }
         let is_live_income = direction == Direction::In && state.stage() != Stage::Rejected && row.refund.is_none();
+        let counted_for = self.device.answered(&id);
+        let asked = counted_for.and_then(|request| self.device.sale(request)?.amount);
         let seconds = |minute| u64::from(minute) * 60;
         let arrived = self.device.owner().and_then(|owner| owner.arrived(&id));
         Ok(HistoryEntry {
@@ -525,7 +529,8 @@ impl<'a> View<'a> {
             proof_time: unchecked.and_then(|trace| trace.funds.proof_date).filter(|minute| *minute > 0).map(seconds),
             advice,
             note: self.device.note(&id).map(PaymentNote::from),
-            counted_for: self.device.answered(&id),
+            counted_for,
+            part_of: asked.map(Amount::cents).filter(|asked| *asked > row.cents),
             served: self.device.owner().and_then(|owner| owner.served(&id)).map(ServedBefore::from),
             unfinished_sale: if is_live_income {
                 self.device.unfinished_sale(&id).map(UnfinishedSale::from)

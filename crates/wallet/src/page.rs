@@ -86,7 +86,7 @@ pub struct Row {
     pub repays: Option<BlockId>,
     /// The sale whose price it gives back, if it is a refund.
     pub refunds: Option<BlockId>,
-    /// If it is a sale that the owner has refunded, that refund.
+    /// If it is a sale that its payee has refunded, that refund.
     pub refund: Option<BlockId>,
     /// Whether it is a sale that she may refund.
     pub is_refundable: bool,
@@ -94,8 +94,8 @@ pub struct Row {
     pub state: State,
     /// Whether it has gone from applied to rejected, or back, since the history was first looked at in this run.
     pub has_flipped: bool,
-    /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A repayment or a refund buys
-    /// nothing, so it has none unless it is rejected.
+    /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A refund buys nothing, so it has
+    /// none. Nor has a repayment, unless it is rejected.
     pub advice: Option<(Trace, Advice)>,
     /// Whether the wallet has left it unclaimed because it is risky, and [`Owner::claim_anyway`] is the owner's choice.
     pub is_withheld: bool,
@@ -193,6 +193,11 @@ impl<'a> Page<'a> {
         self.owner.paid_alike(send)
     }
 
+    /// See [`Owner::waived_alike`].
+    pub fn waived_alike(&self, send: &BlockId) -> usize {
+        self.owner.waived_alike(send)
+    }
+
     /// If a payment is a purchase from her that has lost for good, what she can do about it.
     pub fn loss(&self, send: &BlockId, owed: u64) -> Option<Loss> {
         self.owner.lost_income(&*self.view, send)?;
@@ -258,11 +263,11 @@ impl<'a> Page<'a> {
         let (entry, id) = (self.history().entries()[&number], self.view.id_of(number));
         let payment = self.view.listed(number).expect("the history has just been reviewed");
         let (state, repays) = (self.state(number), payment.repays.map(|repays| repays.send));
-        let is_purchase = repays.is_none() && payment.refunds.is_none();
+        let has_advice = payment.refunds.is_none() && (repays.is_none() || state.stage() == Stage::Rejected);
         let refund = self.owner.refund_of(&*self.view, &id);
         let advice = match entry.direction {
             Direction::In if refund.is_some() => Some((self.owner.trace(&*self.view, &id), Advice::Refuse)),
-            Direction::In if is_purchase || state.stage() == Stage::Rejected => Some(self.advise(&id, &state)),
+            Direction::In if has_advice => Some(self.advise(&id, &state)),
             Direction::In | Direction::Out | Direction::Mint => None,
         };
         let is_her_choice = advice.is_some_and(|(trace, _)| is_owners_choice(&trace));

@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 use kestrel_lattice::{BlockId, Verdict};
 
 use crate::history::{Direction, Stage};
+use crate::view::repaid_sends;
 use crate::{Owner, Payment, View};
 
 /// One period's trade. Sums are in cents.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Takings {
-    /// How many purchases have gone through.
+    /// How many purchases have gone through, or have been repaid in whole or in part.
     pub sales: u32,
     /// What customers' payments have brought.
     pub taken: u64,
@@ -21,7 +22,7 @@ pub struct Takings {
     pub provisional: u64,
     /// How many sales she has refunded.
     pub refunds: u32,
-    /// The prices of those.
+    /// What those customers have got back. Of a rejected refund, that is what was recovered or has been repaid.
     pub refunded: u64,
 }
 
@@ -35,24 +36,31 @@ pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<T
     numbers.extend(owner.arrivals_in(from..to).filter_map(|send| view.number_of(send)));
 
     let mut periods = vec![Takings::default(); bounds.len() - 1];
+    let mut sales = BTreeSet::new();
     for number in numbers {
         let (Some(entry), Some(payment)) = (entries.get(&number), view.listed(number)) else { continue };
         let id = view.id_of(number);
         let Some(minute) = date(owner, view, &id, &payment).filter(|minute| (from..to).contains(minute)) else {
             continue;
         };
-        let period = &mut periods[bounds.partition_point(|bound| *bound <= minute) - 1];
+        let index = bounds.partition_point(|bound| *bound <= minute) - 1;
+        let period = &mut periods[index];
         if owner.is_from_customer(view, &payment) {
             let state = entry.state;
-            period.sales += u32::from(state.status.verdict == Verdict::Applied && payment.repays.is_none());
+            let sale = repaid_sends(view, &payment).last().unwrap_or(id);
+            if state.status.verdict == Verdict::Applied && sales.insert((index, sale)) {
+                period.sales += 1;
+            }
             period.taken = period.taken.saturating_add(state.moved);
             if !state.status.is_final {
                 period.provisional = period.provisional.saturating_add(state.moved);
             }
-        } else if payment.refunds.is_some_and(|sale| owner.refund_of(view, &sale) == Some(id)) {
-            // A rejected refund is repaid, so it counts in full.
-            period.refunds += 1;
-            period.refunded = period.refunded.saturating_add(entry.cents);
+        } else if entry.direction == Direction::Out
+            && payment.refunds.is_some_and(|sale| owner.refund_of(view, &sale) == Some(id))
+        {
+            let given = entry.cents - owner.owing(view, &id).owed;
+            period.refunds += u32::from(given > 0);
+            period.refunded = period.refunded.saturating_add(given);
         }
     }
     periods

@@ -36,6 +36,8 @@ impl<D: Disk> Wallet<D> {
                 paid.sends.insert(send, payment.amount);
             }
         }
+        // The till does not count what has been given back.
+        paid.sends.retain(|send, _| owner.refund_of(&*view, send).is_none());
         paid
     }
 

@@ -69,8 +69,14 @@ fn listing(debts: &Value) -> String {
                 amount(&debt["due"])
             ));
         }
+        let waived = match debt["waived_alike"].as_u64() {
+            None | Some(0) => String::new(),
+            Some(count) => {
+                format!(" ({count} of them waived by the payee: leave out any that you paid only by a retry)")
+            }
+        };
         let question = format!(
-            "is owed only if you made more purchases at that price than the {} that went through or come first. If not, add --decline",
+            "is owed only if you made more purchases at that price than the {} that went through or come first{waived}. If not, add --decline",
             debt["paid_alike"]
         );
         let choice = match text(&debt["kind"]) {

@@ -39,9 +39,12 @@ pub struct Debt {
     /// Whether she is in arrears until she pays `optional`. A light wallet cannot prove such a debt, and so does not pay it by itself.
     pub required: bool,
     /// For a `lost` one, how many payments of its amount have gone through to that payee since the account forked,
-    /// with repayments, and with the debts at that price that are due or listed before it. She should pay it only if she has
+    /// with repayments and waivers, and with the debts at that price that are due or listed before it. She should pay it only if she has
     /// made more such purchases than that.
     pub paid_alike: usize,
+    /// How many of those their payee has waived. One that she has waived only because it was paid again is in the count twice,
+    /// and nobody but the owner can tell.
+    pub waived_alike: usize,
 }
 
 impl Phone {
@@ -56,6 +59,7 @@ impl Phone {
                 optional,
                 required: optional > 0 && matches!(kind, LiabilityKind::Upheld | LiabilityKind::InheritedDue),
                 paid_alike: view.page.paid_alike(&send),
+                waived_alike: view.page.waived_alike(&send),
             };
             if view.has_compared() { Ok(view.page.debts().map(debt).collect()) } else { Err(Error::NotCaughtUp) }
         });

@@ -39,6 +39,10 @@ pub struct PaymentToPayee {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub stage: Option<Stage>,
+    /// Whether it is her refund of a sale.
+    pub is_refund: bool,
+    /// Whether its payee has given it back.
+    pub is_refunded: bool,
 }
 
 /// What is known of a payee that is not known to be a stranger to the network.
@@ -85,7 +89,15 @@ impl Phone {
                     let row = view.page.row(number);
                     let stage = if view.may_show(&row) { Some(row.state.stage()) } else { None };
                     let time = view.time_of(&row);
-                    paid.payments.push(PaymentToPayee { id: row.id, amount: row.cents, time, stage });
+                    let (is_refund, is_refunded) = (row.refunds.is_some(), row.refund.is_some());
+                    paid.payments.push(PaymentToPayee {
+                        id: row.id,
+                        amount: row.cents,
+                        time,
+                        stage,
+                        is_refund,
+                        is_refunded,
+                    });
                 }
             }
             Ok(paid)

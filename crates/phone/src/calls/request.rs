@@ -153,7 +153,7 @@ impl Phone {
     /// How far the owner has paid a request that she has read.
     pub async fn request_paid(&self, request: &Request) -> Result<SalePaid, Error> {
         let Some(sale) = request.sale() else { return Ok(SalePaid { asked: request.amount, ..SalePaid::default() }) };
-        Ok(self.handle.with(move |device| device.sale_paid(&sale)).await?)
+        self.reviewed(move |device| device.sale_paid(&sale)).await
     }
 }
 

@@ -15,7 +15,7 @@ use crate::Listing;
 pub(super) struct Index {
     /// By its number, which is its order of arrival: each payment's send or mint.
     pub payments: Vec<Ref>,
-    /// Her refunds among those, by their sale.
+    /// The refunds among those, by their sale.
     pub refunds: BTreeMap<BlockId, Vec<Ref>>,
     /// Those of the blocks held at the first look that concern her, until they have been looked at.
     backlog: Backlog,
@@ -44,15 +44,15 @@ impl Index {
             let fields = lattice.fields(at);
             if fields.account == owner {
                 self.height = self.height.max(fields.seq);
-                if let Some(Purpose::Refunds(sale)) = lattice.purpose(at) {
-                    self.refunds.entry(sale).or_default().push(at);
-                }
             }
             let turn = match fields.body {
                 LocalBody::Send { .. } | LocalBody::Mint { .. } if fields.account == owner => fields.seq,
                 LocalBody::Send { to, .. } if to == owner => self.height,
                 _ => continue,
             };
+            if let Some(Purpose::Refunds(sale)) = lattice.purpose(at) {
+                self.refunds.entry(sale).or_default().push(at);
+            }
             listing.payments.push((self.payments.len() as u32, turn));
             self.payments.push(at);
         }

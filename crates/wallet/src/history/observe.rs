@@ -3,12 +3,13 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Owing};
+use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{BlockId, BlockStatus, Verdict};
 use kestrel_proof::Judgement;
 
 use super::{Direction, Entry, Observation, State};
 use crate::owner::day_of;
+use crate::view::repaid_sends;
 use crate::{Owner, Payment, View};
 
 /// The provisional repayments to the owner that she has not claimed. They are not in her balance, so they end no loss.
@@ -35,9 +36,8 @@ impl WithheldRepayments {
             if payment.payee != owner.address() || is_final || payment.claimed_at.is_some() {
                 continue;
             }
-            let named = std::iter::successors(payment.repays, |repays| view.payment(&repays.send)?.repays);
-            for repays in named.take(DEEPEST_REPAYMENT) {
-                let sum = sums.entry(repays.send).or_default();
+            for rejected in repaid_sends(view, &payment) {
+                let sum = sums.entry(rejected).or_default();
                 *sum = sum.saturating_add(moved);
             }
         }

@@ -47,6 +47,18 @@ impl Owner {
         is_news
     }
 
+    /// The lost payments to her that she has discharged, or is about to, because this winner is their retry.
+    pub fn incomes_retried_by(&self, winner: &BlockId) -> Vec<BlockId> {
+        let mut discharges = self.declared.retried_incomes.clone();
+        for purpose in self.declared.blocks.keys() {
+            if let Purpose::Discharges(discharge) = purpose {
+                discharges.push(*discharge);
+            }
+        }
+        let by_winner = discharges.iter().filter(|it| (it.loser.account, it.retry) == (winner.account, winner.seq));
+        by_winner.map(|discharge| discharge.loser).collect()
+    }
+
     /// A purchase from her that has lost for good, if this send is one. She may waive or contest only those.
     pub fn lost_income(&self, view: &dyn View, send: &BlockId) -> Option<Payment> {
         let payment = view.payment(send)?;

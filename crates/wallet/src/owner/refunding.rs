@@ -7,6 +7,7 @@
 use kestrel_lattice::{Block, BlockId, Hash, Purpose, Verdict};
 
 use super::Owner;
+use crate::view::repaid_sends;
 use crate::{LogEntry, Order, Payment, Refusal, View};
 
 /// The [`Order::request`] of a sale's refund. No client's key has it.
@@ -15,17 +16,23 @@ pub(super) fn refund_key(sale: &BlockId) -> Hash {
 }
 
 impl Owner {
-    /// Her refund of a sale, or of several the one that has not lost.
+    /// The refund of a sale or a purchase of hers, or of several the one that has not lost.
     pub fn refund_of(&self, view: &dyn View, sale: &BlockId) -> Option<BlockId> {
         let has_lost = |send: &BlockId| view.payment(send).is_none_or(|it| it.judgement.verdict == Verdict::Lost);
-        view.refunds_of(sale).into_iter().min_by_key(has_lost)
+        // Anybody can sign a send that names a sale.
+        let gives_back = |send: &BlockId| {
+            let Some((sale, refund)) = view.payment(sale).zip(view.payment(send)) else { return false };
+            (refund.payer, refund.payee, refund.amount) == (sale.payee, sale.payer, sale.amount)
+        };
+        let refunds = view.refunds_of(sale).into_iter();
+        refunds.filter(|send| send.account == self.address || gives_back(send)).min_by_key(has_lost)
     }
 
     /// Whether a payment is a customer's to her. The agency has no customers: what it is paid is a cash-out.
     pub(crate) fn is_from_customer(&self, view: &dyn View, payment: &Payment) -> bool {
         let agency = view.network().agency_address();
         let is_income = payment.payee == self.address && payment.payer != self.address;
-        let original = payment.repays.and_then(|repays| view.payment(&repays.send)).unwrap_or(*payment);
+        let original = repaid_sends(view, payment).filter_map(|send| view.payment(&send)).last().unwrap_or(*payment);
         let is_trade = original.refunds.is_none() && !payment.is_inheritance();
         is_income && is_trade && payment.payer != agency && self.address != agency
     }
@@ -43,7 +50,7 @@ impl Owner {
 
     /// The order that refunds a sale, unless she has signed one. Her history must be up to date.
     pub fn refund_order(&self, view: &dyn View, sale: &BlockId, minute: u32) -> Result<Order, Refusal> {
-        if let Some(refund) = self.refund_of(view, sale) {
+        if let Some(refund) = self.refund_of(view, sale).filter(|refund| refund.account == self.address) {
             return Err(Refusal::AlreadyRefunded(refund));
         }
         self.ready_head(view)?;

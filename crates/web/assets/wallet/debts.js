@@ -7,7 +7,7 @@ import { explain, money, t } from "../common/text.js";
 import { nameOf } from "./parts.js";
 import { oneAtATime, state } from "./state.js";
 
-/** @typedef {{id: string, to: string, kind: string, due: number, optional: number, required: boolean, paid_alike: number}} Debt */
+/** @typedef {{id: string, to: string, kind: string, due: number, optional: number, required: boolean, paid_alike: number, waived_alike: number}} Debt */
 /** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
 
 /** The first screen shows so many debts. The others follow as those are dealt with. */
@@ -47,7 +47,7 @@ export function nextStep({ direction, owed, due, undecided, loss }) {
 }
 
 /** @param {Debt} debt */
-function debtNotice({ id, to, kind, due, optional, required, paid_alike: count }) {
+function debtNotice({ id, to, kind, due, optional, required, paid_alike: count, waived_alike: waived }) {
   const complaint = h("div.stack", { role: "alert" });
   const values = { amount: money(optional), name: nameOf(to), count };
   /** @type {(action: string, label: string) => HTMLElement} */
@@ -69,5 +69,11 @@ function debtNotice({ id, to, kind, due, optional, required, paid_alike: count }
   const choices = kind.endsWith("lost")
     ? [choice(`pay?paid_alike=${count}`, t("debt-yes", values)), choice("decline", t(`debt-no-${kind}`))]
     : choice("pay", t("pay-rest", values));
-  return h("section.stack.debt", {}, note("care", "warning", t(`debt-${kind}`, values)), required && h("p", {}, t("debt-required")), complaint, choices);
+  return h("section.stack.debt", {},
+    note("care", "warning", t(`debt-${kind}`, values)),
+    kind === "lost" && waived > 0 && h("p", {}, t("debt-waived-alike", { ...values, count: waived })),
+    required && h("p", {}, t("debt-required")),
+    complaint,
+    choices,
+  );
 }

@@ -7,7 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { ignoreDoubleTap, movedBy, nameOf, rejectionInBrief, to } from "./parts.js";
+import { ignoreDoubleTap, isNeedlessRepayment, movedBy, nameOf, rejectionInBrief, to } from "./parts.js";
 import { oneAtATime, recall, remember, watch } from "./state.js";
 
 const PAGE = 500;
@@ -49,7 +49,7 @@ async function untold() {
     recovered[payment.id] = Math.max(movedBy(payment), recovered[payment.id] ?? 0);
   }
   remember("recovered", recovered);
-  const news = rejected.filter((payment) => (told.has(payment.id) ? movedBy(payment) < recovered[payment.id] : !isOver(payment)));
+  const news = rejected.filter((payment) => (told.has(payment.id) ? movedBy(payment) < recovered[payment.id] : !isOver(payment) && !isNeedlessRepayment(payment)));
   for (const id of [...rejected.map(({ id }) => id), ...unknown]) told.delete(id);
   // Only a final payment leaves a light wallet's history, and that cannot have flipped.
   const isGone = (error) => error.status === 404 || ["left-history", "looking-up"].includes(error.code);

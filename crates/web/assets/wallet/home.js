@@ -7,7 +7,7 @@ import { change, dateOf, dayOf, languageButtons, money, t } from "../common/text
 import { debtNotices } from "./debts.js";
 import { noticeCard } from "./notice.js";
 import { dueInBrief, dueNote } from "./paid-ahead.js";
-import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
+import { faceOf, isNeedlessRepayment, movedBy, nameOf, person, rejectionInBrief, stage, stageOf, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
@@ -133,7 +133,7 @@ function history(watch, left) {
 /** The rows, with a heading wherever the day changes. */
 function byDay(payments) {
   let above = "";
-  return payments.map((payment) => {
+  return payments.filter((payment) => !isNeedlessRepayment(payment)).map((payment) => {
     const day = dayOf(payment) || above;
     const heading = day !== above && h("h3.day", {}, day);
     above = day;

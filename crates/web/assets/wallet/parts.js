@@ -89,6 +89,13 @@ export function recovery(payment) {
   return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");
 }
 
+/**
+ * Whether it is a repayment to the owner that has lost and left nothing owed. It bought nothing, and would look like a second payment.
+ * @param {{direction: string, repays: ?string, shown: string, owed: number, repaid_withheld: number}} payment
+ */
+export const isNeedlessRepayment = ({ direction, repays, shown, owed, repaid_withheld: withheld }) =>
+  direction === "in" && Boolean(repays) && shown === "lost" && owed + withheld === 0;
+
 /** Both, and whether that can flip. */
 export const rejectionInBrief = (payment) => [reason(payment), recovery(payment), t(payment.can_flip ? "can-flip" : "cannot-flip")].join(" ");
 

@@ -214,11 +214,11 @@ function isRefusal(error) {
 
 const paidTo = (payee) => call(`payees/${encodeURIComponent(payee)}`);
 
-/** Her latest payment with an order's payee and amount, unless that was rejected. */
+/** Her latest payment with an order's payee and amount, unless that was rejected or refunded. */
 async function lastAlike({ to: payee, amount: cents }) {
   const { payments } = await paidTo(payee);
   const last = payments.find((payment) => payment.amount === cents);
-  return last?.stage === "rejected" ? null : last;
+  return last?.stage === "rejected" || last?.is_refunded ? null : last;
 }
 
 function maybePaid(order, { earlier, paidAt }, payAnyway) {
@@ -272,10 +272,11 @@ async function warnings({ to: payee, amount: cents, request }) {
   const isCashOut = payee === state.wallet.agency;
   // A stall may show a new code for a sale that is paid. An earlier part of this same code has a note of its own.
   const isJustPaid = ({ id, stage, time }) => stage !== "rejected" && Date.now() / 1000 - time < RECENT_S && !asked.payments?.includes(id);
-  const isRepeat = payments.some((payment) => payment.amount === cents && isJustPaid(payment));
+  const isRepeat = payments.some((payment) => payment.amount === cents && isJustPaid(payment) && !payment.is_refunded);
   const isSending = last?.stage === "sending";
   const notes = [
     asked.payments?.length > 0 && note("plain", "saved", `${t("request-part-paid")} ${t("request-left", { amount: money(asked.left) })}`),
+    last?.is_refunded && note("plain", "in", t("last-refunded", { amount: money(last.amount) })),
     !complete && note("care", "warning", t("warn-history-incomplete")),
     mayFlip && note("care", "warning", t("warn-may-flip", { amount: money(mayFlip) })),
     isSending && note("care", "warning", t("warn-still-sending", { amount: money(last.amount) })),

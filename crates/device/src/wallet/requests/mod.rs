@@ -140,9 +140,13 @@ impl<D: Disk> Wallet<D> {
         let incomes = owner.history().entries().iter().rev().filter(|(_, entry)| entry.direction == Direction::In);
         let others = incomes.map(|(number, _)| *number).filter(|number| !numbers.contains(number));
         numbers.extend(Vec::from_iter(others.take(EARLIER_INCOMES)));
-        let about_it = [self.notes.sends_naming(request), self.answers_to(request)].concat();
-        numbers.extend(about_it.iter().filter_map(|send| view.number_of(send)));
+        numbers.extend(self.sends_about(request).iter().filter_map(|send| view.number_of(send)));
         numbers.into_iter().filter_map(|number| self.income(node, &*view, request, number)).collect()
+    }
+
+    /// The payments to the owner that name a request, or have answered it.
+    fn sends_about(&self, request: RequestName) -> Vec<BlockId> {
+        [self.notes.sends_naming(request), self.answers_to(request)].concat()
     }
 
     fn income(&self, node: &Node<D>, view: &dyn View, request: RequestName, number: u32) -> Option<Income> {

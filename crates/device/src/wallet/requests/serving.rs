@@ -3,7 +3,7 @@
 //! A screen asks before it shows that or "Risky", under a key of its own. The first key to ask is recorded, and may ask again.
 //! Any other is told of that record. Only the owner knows whether the goods then changed hands.
 
-use kestrel_lattice::{BlockId, Hash};
+use kestrel_lattice::{BlockId, Hash, Verdict};
 use kestrel_store::Disk;
 use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{LogEntry, Refusal, Served};
@@ -26,7 +26,8 @@ impl<D: Disk> Wallet<D> {
         screen: Hash,
         is_risky: bool,
     ) -> Result<Option<Served>, Refusal> {
-        let others = sends.iter().filter_map(|send| self.shown_before(send, request)).filter(|it| it.screen != screen);
+        let others =
+            sends.iter().filter_map(|send| self.shown_before(node, send, request)).filter(|it| it.screen != screen);
         let earlier = others.min_by_key(|served| served.was_risky);
         let record = match earlier {
             None => Served { screen, minute: self.calendar.minute, was_risky: is_risky },
@@ -50,14 +51,26 @@ impl<D: Disk> Wallet<D> {
     }
 
     /// A payment may have been shown with no record: before this log saw it, or by a client that only reads the advice.
-    fn shown_before(&self, send: &BlockId, till: Option<RequestName>) -> Option<Served> {
+    fn shown_before(&self, node: &Node<D>, send: &BlockId, till: Option<RequestName>) -> Option<Served> {
         let owner = self.owner()?;
         let is_unrecorded =
             self.answered(send).is_some_and(|request| Some(request) != till && self.sale(request).is_none());
         match owner.served(send) {
             None if is_unrecorded || owner.arrived(send).is_none() => Some(UNKNOWN_SCREEN),
+            None => self.shown_for_its_order(node, send),
             served => served,
         }
+    }
+
+    /// A retry buys what the send that it has beaten was served for. Its note names that request, or its seal has shown it.
+    fn shown_for_its_order(&self, node: &Node<D>, retry: &BlockId) -> Option<Served> {
+        let (owner, view) = (self.owner()?, node.role.view());
+        let request = self.note(retry).and_then(|note| note.request);
+        let mut losers = request.map(|request| self.sends_about(request)).unwrap_or_default();
+        losers.retain(|send| view.payment(send).is_some_and(|payment| payment.shown().verdict == Verdict::Lost));
+        losers.extend(owner.incomes_retried_by(retry));
+        losers.retain(|loser| loser.account == retry.account && loser != retry);
+        losers.iter().filter_map(|loser| owner.served(loser)).min_by_key(|served| served.was_risky)
     }
 
     /// The sale that a payment is counted towards or names, if no screen has shown an answer for either.

@@ -1,0 +1,48 @@
+# Waivers, refunds and heirs were matched by guessing
+
+**Found by** independent tests of the core, of the wallet's API, of a strict record and of the pages, all on real processes.
+
+**Cause.** Waivers and refunds were added after debts, and each reader had its own idea of them. A waiver was a flag beside the paid orders,
+and a guess by price stood in for the rest. Now `PaidOrders::state` says how the order of a lost send stands, and a waiver is one of the ways to pay an order.
+Both kinds of wallet, the payer's question, contests and compensation read it. The guess and its bound are deleted. No format has changed.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A waived debt was still collected, since its repayment had bounced. | Nothing is owed for a retry or a repayment of a waived order. | `waived_debt_is_still_collected…` |
+| The payer's question left a waived purchase out, so a true "Yes" paid twice. | A waived loser is a paid order. | `waived_purchase_is_left_out_of_the_question` |
+| The agency "proved" a true discharge false. | A contest counts a waiver as the payment of its own request. | `waived_purchase_proves_a_contest…` |
+| A waiver took the excuse from a purchase a week later. It could also take another loser's retry, which compensation then paid again. | No winner is guessed to be a waived loser's retry. | `waiver_takes_the_excuse…`, `a_waived_loser_takes_no_retry…` |
+| An order that had lost on two branches was repaid after one of them was waived. We found this by reading. | A discharge can name a waived loser. | `a_waiver_pays_an_order_that_has_lost_twice` |
+| A second heir repaid from her own money. Reimbursements and returns had the same mistake. | A debt is due only as far as each closed account on the way has forwarded its money. | `second_heir_repays_a_debt_from_her_own_money` |
+| A refund that had moved nothing was excused, and the takings counted it. | A refund is never excused, and the takings count what has reached the customer. | `short_refund_is_counted_as_paid…` |
+| A served sale was "Hand it over" again when its retry won. | A retry has the record of a served loser, if its note names that request or its seal has shown it. | `retry_of_a_served_sale…` |
+| The payer's wallet counted a refunded part, and her page said "Already paid". | Her wallet knows the refunds to her too. | `wallet_counts_a_refunded_part…`, `browser/paid-once.test.js` |
+| A rejected refund had advice. | It has none. | `a_refund_that_bounces…` |
+| A stall paid a provisional sale back by hand, and later refunded it too. | The page says when a refund is possible, and points out payments to that customer. | `browser/paid-once.test.js` |
+| A repayment that had lost, with nothing owed, looked like a second sale. | The page leaves it out. The API still lists it. | the same |
+| A repaid sale counted as none, and a sale in parts as several. | The takings count orders, and the page says when it refunds a part. | the same |
+
+## Choices
+**A waiver does not say why.** The stall may have had cash, or may only have seen the retry arrive. The blocks are the same, and the first report's cure, to count it as paid, underpays her in the second case.
+So tags decide if there are any, a contest goes by the notes' requests, and otherwise the question says how many waivers it has counted. The payer knows whether she paid cash.
+
+**A waiver has no place in the payer's chain.** Putting it after all winners would make it a rival of every later loser at that price, and give a cheat a free discharge on each new branch for ever.
+It takes its loser's sequence number. So a branch that forks after that number cannot be discharged for it.
+
+**The guess also shrank the payee's deficit** when the retry came. We first meant to keep it for that alone. But no device shows both a loser and a winner since its fork as applied,
+so any such winner may shrink the deficit, once, whatever it was for. That needs no match at all.
+
+**A short refund** could have been prevented by refunding only from final money. A cut-off stall has little of that, and would refuse most refunds. It is due instead.
+
+## The sweep
+`orders.py` puts one payer and one stall through random lost disks, bad money, waivers, refunds and closings, and judges them by the true orders. The Rust must agree with it.
+We first added those events to the large random economies. In 60 of them no refund bounced, and none of four planted mistakes showed. In 40 runs of `orders.py` they show 1, 4, 5 and 9 times.
+`crates/device/tests/paid_once.rs` tries every pair of fates for two purchases, on real light wallets and full nodes, with and without tags.
+
+## Cost
+- No byte on the wire or on disk, and no wait.
+- A stall whose refund bounces is in arrears until it has money, though it is a cheat's victim.
+- A cheat who has paid cash for one loser can name a later purchase that bounces as its retry, and owe nothing for that. Any false discharge gains as much, and the payee can contest this one too.
+
+## What remains
+A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order.
