@@ -3,7 +3,10 @@
 
 mod rig;
 
-use std::sync::Mutex;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kestrel_ledger::*;
@@ -145,4 +148,46 @@ fn a_read_of_the_database_confirms_no_question() {
             assert_eq!(process.settlement.report().confirmed_questions, Some(confirmed));
         }
     }
+}
+
+/// Another address of the same server, which takes this long to connect. While `hangs` is set, it passes on no `SELECT` of the ledger's tables.
+#[allow(clippy::unwrap_used, reason = "it is part of a test")]
+fn proxy(server: String, delay: Duration, hangs: Arc<AtomicBool>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = move |mut client: TcpStream| {
+        std::thread::sleep(delay);
+        let mut server = TcpStream::connect(&server).unwrap();
+        let (mut from, mut to, hangs) = (server.try_clone().unwrap(), client.try_clone().unwrap(), hangs.clone());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        std::thread::spawn(move || {
+            let mut buffer = [0; 4096];
+            while let Ok(read @ 1..) = client.read(&mut buffer) {
+                let is_work = String::from_utf8_lossy(&buffer[..read]).contains("checkpoints");
+                if !(is_work && hangs.load(Ordering::Relaxed)) {
+                    _ = server.write_all(&buffer[..read]);
+                }
+            }
+            _ = server.shutdown(Shutdown::Both);
+        });
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(serve));
+    address
+}
+
+#[test]
+fn a_near_server_that_connects_and_then_hangs_is_not_chosen_again_while_another_serves() {
+    let _turn = TURN.lock();
+    let Some(schema) = Schema::new() else { return };
+    Postgres::create(&schema.url, &Economy::new(0).fixture.network).unwrap();
+    let (user, rest) = schema.url.split_once('@').unwrap();
+    let (server, database) = rest.split_once('/').unwrap();
+    let hangs = Arc::new(AtomicBool::new(false));
+    let near = proxy(server.into(), Duration::ZERO, hangs.clone());
+    let far = proxy(server.into(), Duration::from_millis(200), Arc::default());
+    let url = format!("{user}@{near},{far}/{database}&sslmode=disable");
+    let mut database = Postgres::open(&url, Replication::Waived).unwrap();
+    hangs.store(true, Ordering::Relaxed);
+    // On a busy machine either race may go to the other server.
+    assert!((0..4).any(|_| database.tip().is_ok()));
 }

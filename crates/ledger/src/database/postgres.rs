@@ -341,6 +341,8 @@ impl Session {
                 None => self.servers.primary().await?,
             };
             let result = primary.unless_stalled(within, work(&primary)).await;
+            self.servers.last_failed =
+                if matches!(result, Err(DatabaseError::Failed(_))) { Some(primary.server) } else { None };
             self.primary = result.is_ok().then_some(primary);
             // Lets the socket close now, and with it any lock, since nothing drives it between calls.
             tokio::task::yield_now().await;

@@ -17,6 +17,7 @@ use super::DatabaseError;
 use super::tls::Tls;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const HEAD_START: Duration = Duration::from_secs(1);
 /// A standby that has refused is asked again this soon, since it may be about to be promoted.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 
@@ -41,11 +42,15 @@ const ASK_STANDBY_AGAIN: Duration = Duration::from_millis(5);
 pub struct Servers {
     each: Vec<Config>,
     connector: MakeRustlsConnect,
+    /// The one that last failed as the primary. It may have been deposed, and still take connections.
+    pub last_failed: Option<usize>,
 }
 
 /// A session on the primary. Dropping it closes the socket, even if the server never answers again.
 pub struct Primary {
     pub client: Client,
+    /// Its position in the URL.
+    pub server: usize,
     driver: AbortHandle,
     /// When the present work began, or last finished a piece.
     progress_at: Cell<Instant>,
@@ -74,22 +79,32 @@ impl Servers {
             one.application_name("kestrel").target_session_attrs(TargetSessionAttrs::ReadWrite);
             one
         });
-        Ok(Self { each: servers.collect(), connector: tls.connector()? })
+        Ok(Self { each: servers.collect(), connector: tls.connector()?, last_failed: None })
     }
 
-    /// Asks all at once, so that one that is frozen delays nothing.
+    /// Asks all at once, so that one that is frozen delays nothing. The others get a head start on one that has just failed.
     pub async fn primary(&self) -> Result<Primary, DatabaseError> {
         let deadline = Instant::now() + CONNECT_WITHIN;
-        let attempt = |server: Config, connector: MakeRustlsConnect| async move {
+        let last = if self.each.len() > 1 { self.last_failed } else { None };
+        let attempt = |index: usize, server: Config, connector: MakeRustlsConnect| async move {
+            let mut deadline = deadline;
+            if last == Some(index) {
+                tokio::time::sleep(HEAD_START).await;
+                deadline += HEAD_START;
+            }
             loop {
-                match tokio::time::timeout_at(deadline, Primary::connect(&server, connector.clone())).await {
+                match tokio::time::timeout_at(deadline, Primary::connect(index, &server, connector.clone())).await {
                     Ok(Err(_)) if Instant::now() + 2 * ASK_AGAIN < deadline => tokio::time::sleep(ASK_AGAIN).await,
                     outcome => return outcome,
                 }
             }
         };
-        let mut attempts: JoinSet<_> =
-            self.each.iter().map(|server| attempt(server.clone(), self.connector.clone())).collect();
+        let mut attempts: JoinSet<_> = self
+            .each
+            .iter()
+            .enumerate()
+            .map(|(index, server)| attempt(index, server.clone(), self.connector.clone()))
+            .collect();
         let mut refusals = Vec::new();
         while let Some(attempt) = attempts.join_next().await {
             match attempt {
@@ -103,7 +118,11 @@ impl Servers {
 }
 
 impl Primary {
-    async fn connect(server: &Config, connector: MakeRustlsConnect) -> Result<Self, tokio_postgres::Error> {
+    async fn connect(
+        index: usize,
+        server: &Config,
+        connector: MakeRustlsConnect,
+    ) -> Result<Self, tokio_postgres::Error> {
         let mut connected = server.connect(connector.clone()).await;
         // As in libpq, `prefer` also serves a server that offers TLS, and then fails the handshake or admits this client only without.
         if let Err(error) = &connected
@@ -113,12 +132,12 @@ impl Primary {
         {
             connected = Ok(plain);
         }
-        let primary = Self::drive(connected?);
+        let primary = Self::drive(index, connected?);
         primary.client.batch_execute(SETTINGS).await?;
         Ok(primary)
     }
 
-    fn drive<S, T>((client, mut connection): (Client, Connection<S, T>)) -> Self
+    fn drive<S, T>(server: usize, (client, mut connection): (Client, Connection<S, T>)) -> Self
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
         T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -132,7 +151,7 @@ impl Primary {
                 }
             }
         });
-        Self { client, driver: driver.abort_handle(), progress_at: Cell::new(Instant::now()) }
+        Self { client, server, driver: driver.abort_handle(), progress_at: Cell::new(Instant::now()) }
     }
 
     /// Runs `work`, and gives it up once it has not called [`Primary::note_progress`] for the time `within`.
