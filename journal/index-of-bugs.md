@@ -325,3 +325,5 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Dollars were paid as shillings, and a household was dropped as a total](misread-rows.md) |
 | | [`kestrel boat` replaced the only copy of a kiosk's households](own-boat-file.md) |
 | | [A bad mirror stopped a sound ledger, and TLS shut it out of PostgreSQL](spare-mirror.md) |
+| | [The ledger kept choosing a deposed primary that was nearer](deposed-primary.md) |
+| | [A kiosk with a gap refused every answer, and an old disk undid a confirmed erasure](boat-answers.md) |

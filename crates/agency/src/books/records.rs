@@ -82,10 +82,11 @@ impl Books {
         }
         self.apply_erasures(&list.erasures)?;
         for erasure in &list.erasures {
-            db.execute(
-                "DELETE FROM unerased_at_kiosks WHERE kiosk = ? AND address = ?",
-                [&kiosk, &erasure.address.to_string()],
-            )?;
+            let confirm = "DELETE FROM unerased_at_kiosks WHERE kiosk = ? AND address = ?";
+            if db.execute(confirm, [&kiosk, &erasure.address.to_string()])? > 0 {
+                // Old books are noticed by the uplink's cursor, so that must not stand before this tombstone. A page sets it anew.
+                db.execute("DELETE FROM list_cursors WHERE kiosk = ?", [&kiosk])?;
+            }
         }
         note_end(next)?;
         db.execute(

@@ -170,7 +170,11 @@ impl<D: Disk> Device<D> {
     /// A new ledger key is followed only if the rest can go in too. Until then the node could prove nothing under it.
     fn take_header<R>(&mut self, file: &BoatFile<R>) -> Result<(), Error> {
         let (number, hash) = file.header.base;
-        let counts_base = |device: &Self| device.lattice().counted_hash(number) == Some(hash);
+        let counts_base = |device: &Self| match device.lattice().counted_hash(number) {
+            Some(counted) => counted == hash,
+            // Inside a roll-up's gap no hash is known. The file's own checkpoints must lead to the one at its end.
+            None => number < device.lattice().last_checkpoint().0,
+        };
         if counts_base(self)
             && let Some(handover) = &file.header.handover
         {
