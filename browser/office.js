@@ -242,6 +242,12 @@ export class Office {
     await click(page, /^Mint$/);
   }
 
+  /** Sends a notice by which the last day for cashing out was yesterday. */
+  async endCashingOut() {
+    const yesterday = new Date(Date.now() - 86_400_000).toISOString().slice(0, 10);
+    this.rig.run(`notice --currency KES --time-zone UTC --last-selling-day ${yesterday} --last-cash-out-day ${yesterday} --data net/agency`);
+  }
+
   /**
    * Creates a programme, and shows the dry run of paying it to the register.
    * @param {string} programme

@@ -166,6 +166,11 @@ describe("a programme", { concurrency: 3 }, () => {
     await sees(desk, ".ending .note.good", "nothing to take back");
     await desk.getByLabel("Days that a grant").fill("0");
     await click(desk, "Find uncollected grants");
+    await sees(desk, ".ending .note.care", "last day for cashing out");
+    assert.equal(await desk.getByRole("button", { name: /^Take back/ }).count(), 0);
+    await office.endCashingOut();
+    await click(desk, "Find uncollected grants");
+    await sees(desk, ".ending tr", "Amal Haddad");
     agree(desk);
     await click(desk, /^Take back .?20\.00/);
     await until(async () => (await office.agency.call("console")).money.reserve === 8000);

@@ -247,6 +247,9 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Damaged data was given out as files](files-from-damaged-data.md) |
 | | [A grant that was signed again spent what a stall was owed](grant-signed-again-from-a-stalls-cash.md) |
 | | [One function decides every send of the agency's](one-check-of-sends.md) |
+| | [Recalls wait for the last day of cashing out](recalls-wait-for-the-last-day.md) |
+| | [The agency and the ledger trusted their calendars](date-in-doubt.md) |
+| | [The agency checked at one time, and signed at another](judged-when-signed.md) |
 | | [An approved order ended with its tab](approved-orders.md) |
 | | [`--pay` went past warnings of tenfold amounts and repeated files](warnings-that-hold.md) |
 | | [A round was paid again after a kiosk had paid it by hand](kiosk-paid-by-hand.md) |

@@ -14,7 +14,7 @@
 
 What can be known is used: the ledger drops a recall if it has heard of any use by the time that its notaries are asked to vote.
 
-**Test.** `recall_closes_an_account_that_is_used…` is expected to fail.
+**Since then** recalls [wait for the end of cashing out](recalls-wait-for-the-last-day.md), and this remains only for a valley that is cut off beyond it.
 
 ## Giving the balance back
 The closing cannot be prevented, but the loss can be repaid. Her blocks reach the ledger as losers, and so show the use. The console lists each account that was closed to the agency straight after its `open` and has such blocks.

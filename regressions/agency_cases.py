@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import rig
 from rigs.cases import CASES, case, main
 from rigs.console import call, carry_list, done, funded_phones
+from rigs.ending import end_cashing_out
 from rigs.programme import NET, Programme
 from rigs.waiting import need, poll
 from upgrade import stopped_old_mesh
@@ -34,7 +35,7 @@ def known_at_agency(office, *names):
 
 
 def close(office, account, heir):
-    order = {"account": office.address(account), "heir": office.address(heir)}
+    order = {"account": office.address(account), "heir": office.address(heir), "reported_lost": True}
     need(lambda: done(office, "POST closings", order).json()["state"] == "closed", "closing")
 
 
@@ -50,6 +51,7 @@ def paid_by(office, programme):
 
 
 def next_recall(office):
+    end_cashing_out(office)
     return done(office, "POST recalls/check", {"before": int(time.time()) + 60}).json()["next"]
 
 
@@ -159,7 +161,7 @@ def waiting_recall_closes_an_account_that_has_come_into_use(binary, trigger):
             call(office, "POST recalls", recall)
         state = office.get("agency", f"closings/{office.address('late')}").get("state")
         office.stop("ledger")
-        office.start("ledger", "--daily-closings", "2")
+        office.start("ledger", "--daily-closings", "4")
         has = poll(lambda: final_money(office, "late"), lambda cents: cents == 0, 30)
         closing = office.get("agency", f"closings/{office.address('late')}")
         return (

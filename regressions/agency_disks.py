@@ -272,21 +272,22 @@ def compensation_pays_a_phone_whose_closing_to_the_agency_waits(binary: Path, tr
 
 @case
 def lapsed_order_stops_compensation(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A stall is ordered closed to a new phone, with no uplink. With the trigger that phone is ordered closed too.
+    """A stall is ordered closed to a new phone, with no uplink. With the trigger that phone is then ordered closed too.
 
-    The stall's order lapses only if the ledger carries out the other first, which it does in some runs.
+    The day's quota has room for only one of the two, so the stall's order lapses.
     """
     with Programme(binary) as office:
         owe_compensation(office)
         office.stop("ledger")
+        order_closing(office, "stall", "other")
         if trigger:
             order_closing(office, "other", "spare")
-        order_closing(office, "stall", "other")
-        office.start("ledger")
+        office.start("ledger", "--daily-closings", "2")
         closing = f"closings/{office.address('stall')}"
         need(lambda: office.get("agency", closing).get("state") in ("closed", "lapsed"), "end of the order")
         paid = poll(lambda: call(office, "POST compensation", {}), lambda it: it.status == 200, 60)
         has_lapsed = office.get("agency", closing)["state"] == "lapsed"
+        assert has_lapsed == trigger
         seen = (paid.json().get("payments"), [it["code"] for it in paid.json().get("held", [])])
         return seen == ((0, ["closing-lapsed"]) if has_lapsed else (1, [])), f"compensation gets {paid}"
 

@@ -8,6 +8,7 @@ from agency_cases import final_money, grant_behind_an_uplink, next_recall
 from operator_cases import close, heir_of, name_new_key, ok
 from rigs.cases import CASES, case, main
 from rigs.console import done
+from rigs.ending import last_days
 from rigs.programme import Programme
 from rigs.waiting import need, poll
 from rigs.world import Mesh, running, settled
@@ -15,9 +16,10 @@ from rigs.world import Mesh, running, settled
 CASES.clear()  # those of the files above
 
 
-def use_up_quota(mesh: Mesh) -> None:
+def use_up_quota(mesh: Mesh, quota: int = 1) -> None:
+    """One closing also uses up the half of a quota of 2 that recalls may take."""
     agency, gateway, ledger = mesh["A G L"]
-    ledger.flags += ["--daily-closings", "1"]
+    ledger.flags += ["--daily-closings", str(quota)]
     for node in (ledger, agency, gateway):
         node.start()
     agency.ready()
@@ -82,7 +84,8 @@ def new_key_recalls_an_account_that_has_come_into_use(binary: Path, trigger: boo
     meanwhile, so it must stay open. In the control it must be closed."""
     with running(binary, "A-G x-G b-G", off="L A G x b", has_notaries=True) as mesh:
         neighbour, agency, ledger = mesh["b A L"]
-        use_up_quota(mesh)
+        use_up_quota(mesh, 2)
+        assert agency.ask("notice", last_days(-1), method="PUT")[0] == 200
         ok(mesh, "key", "new", "--key", "idle.key")
         idle, key = (ok(mesh, "key", part, "--key", "idle.key").strip() for part in ("address", "public"))
         ok(mesh, "enrol", key, "--data", agency.data)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Exclusions and holds that a closing, a recall or a damaged disk must not end, and a folder with two backups."""
 
+import time
 from pathlib import Path
 
 from agency_cases import close, final_money, next_recall, paid_by, pay_register
@@ -134,23 +135,30 @@ def waiting_recall_lets_a_programme_pay_an_heir_again(binary: Path, trigger: boo
 
 @case
 def recall_closes_an_account_that_is_used_out_of_reach(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """A recall waits for the quota, and its owner collects the grant. With the trigger her kiosk is cut off until the
-    ledger may close accounts again."""
+    """An officer takes back uncollected grants while the programme runs, and also closes an unused account by hand. Its
+    owner collects her grant and pays. With the trigger her kiosk is cut off meanwhile."""
     with Programme(binary) as office:
-        restart_ledger(office, 0)
-        register(office, "late")
+        late = register(office, "late")
         known_at_agency(office, "late")
         office.grant(["late"])
-        recall_over_quota(office, "late")
-        [grant] = done(office, f"GET households/{office.address('late')}").json()["grants"]
+        terms = {"before": int(time.time()) + 60}
+        need(lambda: done(office, "POST recalls/check", terms).json()["accounts"], "uncollected grant")
+        [grant] = done(office, f"GET households/{late}").json()["grants"]
         need(lambda: office.get("kiosk", f"payments/{grant['id']}").get("final"), "grant at the kiosk")
         office.stop("kiosk")
         office.start("kiosk", uplink=not trigger)
         office.start("late", near="kiosk")
         need(lambda: office.balance("late", at="kiosk" if trigger else "ledger") == 5000, "claim", 90)
-        restart_ledger(office, 200)
-        state = poll(lambda: closing(office, "late"), lambda it: it == "closed", 15)
-        return state != "closed", f"she has collected the grant, and the recall is {state}"
+        payment = office.pay("late", "kiosk", 2000)
+        answers = [call(office, "POST recalls", terms | {"accounts": [late], "cents": 5000})]
+        if trigger:
+            answers.append(call(office, "POST closings", {"account": late, "heir": office.address("agency")}))
+        poll(lambda: done(office, "GET closings").json()["closed"], bool, 15)
+        office.stop("kiosk")
+        office.start("kiosk", uplink=True)
+        end = poll(lambda: office.get("agency", f"payments/{payment}"), lambda it: it.get("final"), 60)
+        seen = f"the calls get {[it.code() for it in answers]}, and her payment is {end.get('verdict')}"
+        return end.get("final") and end["verdict"] == "applied", seen
 
 
 @case
@@ -253,7 +261,7 @@ def orders_to_the_agency_hide_a_stolen_phones_order(binary: Path, trigger: bool)
         heir, agency = accounts.pop(), office.address("agency")
         office.stop("ledger")
         for account in accounts:
-            done(office, "POST closings", {"account": account, "heir": agency})
+            done(office, "POST closings", {"account": account, "heir": agency, "reported_lost": True})
 
         def listed() -> list[str]:
             return [it["account"] for it in done(office, "GET closings").json()["closings"]]

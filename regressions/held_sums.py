@@ -232,7 +232,7 @@ def round_pays_a_phone_whose_closing_to_the_agency_waits(binary: Path, trigger: 
         office.start("ledger", "--daily-closings", "0")
         stolen, new = office.enrol("stolen"), office.enrol("new")
         known_at_agency(office, "stolen", "new")
-        order = {"account": stolen, "heir": office.address("agency") if trigger else new}
+        order = {"account": stolen, "heir": office.address("agency") if trigger else new, "reported_lost": True}
         need(lambda: done(office, "POST closings", order).json()["state"] == "over-quota", "the ledger's answer")
         file = f"address,cents\n{stolen},5000\n".encode()
         held = [it["code"] for it in done(office, "POST grants/check?programme=June", file).json()["faults"]]

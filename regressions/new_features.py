@@ -6,7 +6,7 @@ from pathlib import Path
 
 from after_recovery import restart_agency
 from agency_cases import close, final_money
-from approved_orders import ROUND, ROWS, ended, long_round, send_approval
+from approved_orders import ROUND, ROWS, ended, long_round, send_approval, sign_in
 from books_disks import known_at_agency, paid_by
 from recalled_in_use import listed, recall_out_of_reach
 from rigs.cases import CASES, case, main
@@ -113,7 +113,7 @@ def resumed_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[
 
 @case
 def running_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The same round is not interrupted. With the trigger the kiosk pays her once its first rows are signed."""
+    """The same round is not interrupted. With the trigger the kiosk pays her once the first rows are signed."""
     with Programme(binary) as office:
         address = office.enrol("household")
         known_at_agency(office, "household")
@@ -125,10 +125,11 @@ def running_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[
         if trigger:
             send = office.pay("kiosk", "household", 1)
             need(lambda: office.get("agency", f"payments/{send}").get("verdict"), "kiosk's payment at the agency")
-            hers = paid_by(office, "June") // 6
+            hers = len(done(office, f"GET households/{address}", **sign_in(office)).json()["grants"])
+            assert hers < ROWS // 5, "the round was too quick"
         ended(office, proposal)
         paid = paid_by(office, "June") - ROWS
-        return 0 < paid <= hers if trigger else paid == hers, f"she is paid {paid} rows, and may have {hers}"
+        return paid == hers, f"she is paid {paid} rows, and may have {hers}"
 
 
 @case

@@ -7,6 +7,7 @@ from pathlib import Path
 from rigs.calendars import DAY, DatedProgramme, day
 from rigs.cases import case, main
 from rigs.console import call, done, register
+from rigs.ending import last_days
 from rigs.programme import NET, Programme
 from rigs.waiting import need, poll
 
@@ -88,12 +89,17 @@ def recall_takes_a_grant_that_is_not_due(binary: Path, trigger: bool) -> tuple[b
     with DatedProgramme(binary) as office:
         address = register(office, "amina")
         pay_june(office, ["amina"], is_ahead=trigger)
-        found = []
-        for seconds_ahead in (0, 90 * DAY):
-            office.set_calendar(seconds_ahead, "agency")
-            found.append(done(office, "POST recalls/check", {"before": 2**40}).json()["cents"])
-        office.set_calendar(0, "agency")
+        done(office, "PUT notice", last_days(-1))
+        found = [done(office, "POST recalls/check", {"before": 2**40}).json()["cents"]]
         recall = {"before": 2**40, "accounts": [address], "cents": 5000}
+        office.set_calendar(90 * DAY, "agency")
+        refusals = [call(office, line, recall).code() for line in ("POST recalls/check", "POST recalls")]
+        assert refusals == ["date-in-doubt"] * 2, refusals
+        office.stop("ledger")
+        found.append(done(office, "POST recalls/check", {"before": 2**40}).json()["cents"])
+        office.set_calendar(0, "agency")
+        office.start("ledger")
+        need(lambda: done(office, "GET console").json()["halt"] is None, "link to the ledger")
         found.append(done(office, "POST recalls", recall).json()["cents"])
         return found == [0 if trigger else 5000] * 3, f"the checks and the recall find {found}"
 

@@ -6,6 +6,7 @@ import time
 
 from rigs.cases import case, main
 from rigs.console import call, carry_list, done, funded_phones, register
+from rigs.ending import end_cashing_out
 from rigs.programme import NET, Programme
 from rigs.waiting import need, poll
 
@@ -98,6 +99,7 @@ def round_has_no_report(binary, trigger):
             return [(row["reference"], row["household"], row["state"], bool(row["date"])) for row in rows]
 
         rows = poll(report, lambda rows: rows == wanted, 30)
+        end_cashing_out(office)
         recall = done(office, "POST recalls/check", {"before": int(time.time()) + 60}).json()["next"]
         done(office, "POST recalls", recall)
         reserve = poll(lambda: office.balance("agency"), lambda cents: cents == 10**9 - 5000, 60)

@@ -31,13 +31,17 @@ def stopped_mesh(binary: Path, fixture: str, made_at: int, more_links: str = "")
         yield mesh
 
 
+def stopped_mesh_of_3daae852(binary: Path) -> contextlib.AbstractContextManager[Mesh]:
+    return stopped_mesh_with_notaries(binary, "mid-round-3daae852", 1799547015)
+
+
 @contextlib.contextmanager
-def stopped_mesh_of_3daae852(binary: Path) -> Iterator[Mesh]:
+def stopped_mesh_with_notaries(binary: Path, fixture: str, made_at: int) -> Iterator[Mesh]:
     """Its notaries are running. The ledger calls them where they were, so only one such mesh runs at a time."""
     with contextlib.ExitStack() as cleanup:
         lock = cleanup.enter_context(socket.socket())
         need(lambda: is_bound(lock, (NOTARIES_HOST, FIRST_NOTARY_PORT - 1)), "turn at the notaries' address", 900)
-        mesh = cleanup.enter_context(stopped_mesh(binary, "mid-round-3daae852", 1799547015))
+        mesh = cleanup.enter_context(stopped_mesh(binary, fixture, made_at))
         network, roster = mesh.folder / "network.json", mesh.folder / "notaries.json"
         members = []
         for index in range(4):

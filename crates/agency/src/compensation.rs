@@ -30,6 +30,8 @@ pub struct Terms {
     pub approved: BTreeSet<BlockId>,
     /// The time for [`Case::not_due`], in minutes since 1970.
     pub today: u32,
+    /// See [`crate::returns::given_back`]. Only the agency can read that from its chain.
+    pub given_back: BTreeMap<Address, u64>,
 }
 
 /// One closed account. All figures are in cents.
@@ -37,7 +39,7 @@ pub struct Terms {
 pub struct Case {
     /// The account.
     pub account: Address,
-    /// What the ledger has forwarded from it to the agency, or through heirs, less what those heirs' own debts take.
+    /// What the ledger has forwarded from it to the agency, or through heirs, less what those heirs' own debts take, and what has been given back.
     pub inherited: u64,
     /// What the ledger has forwarded from it in grants that were paid ahead, and are not due yet.
     pub not_due: u64,
@@ -84,7 +86,8 @@ impl Plan {
             let due = estate.due(lattice, &debts, &terms.approved);
             if debts.has_passed_to_agency(account) {
                 let last = debts.heirs(account).into_iter().rev().nth(1).unwrap_or(account);
-                let left = unspent.entry(last).or_insert_with(|| lattice.forwarded(last));
+                let given_back = terms.given_back.get(&lattice.address(last)).copied().unwrap_or(0);
+                let left = unspent.entry(last).or_insert_with(|| lattice.forwarded(last).saturating_sub(given_back));
                 estate.inherited = *left;
                 *left = left.saturating_sub(sum(due.iter().map(|debt| debt.cents).chain([estate.paid])));
             }
@@ -294,6 +297,6 @@ fn totals_by_payee(debts: &[Debt]) -> BTreeMap<Acct, u64> {
     totals
 }
 
-fn can_be_paid(lattice: &Lattice<impl BlockStore>, payee: &Address) -> bool {
+pub(crate) fn can_be_paid(lattice: &Lattice<impl BlockStore>, payee: &Address) -> bool {
     *payee != lattice.network().agency_address() && lattice.enrolled(payee).is_some()
 }

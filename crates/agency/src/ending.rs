@@ -86,6 +86,12 @@ fn is_grant(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
     }
 }
 
+/// Whether an account looks unused here, as that of a household in a cut-off valley does. One with a void voucher gets no grant.
+pub fn looks_unused(lattice: &Lattice<impl BlockStore>, address: &Address) -> bool {
+    let Some(account) = lattice.enrolled(address) else { return false };
+    lattice.height(account) == 1 && !lattice.has_void_voucher(account) && !is_kiosk(lattice, account)
+}
+
 /// Whether an account was opened as a kiosk's. This reads a block, so test it last.
 pub(crate) fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
     lattice.enrolment(account).is_some_and(|it| it.registrar.is_some_and(|registrar| registrar.key == it.key))

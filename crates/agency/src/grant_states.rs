@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use jiff::tz::TimeZone;
-use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
+use kestrel_lattice::debts::{Debts, MOST_HEIRS};
+use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Lattice, LocalBody};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::books::{Books, Error, RoundRow};
@@ -26,7 +27,7 @@ pub struct PaidGrant {
     /// If it is paid ahead, the minute in which its day begins.
     pub due: Option<u32>,
     /// `sent` until it is final, then `not-due` until any due date, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
-    /// ledger has passed it to a closed account's heir, `taken-back` if that heir is the agency, `given-back` once
+    /// ledger has passed it to a closed account's heir, `taken-back` if it has reached the agency so, with no heir claiming it, `given-back` once
     /// the agency has [returned](crate::returns) that account's balance, and `unfunded` or `rejected` if it has failed.
     pub state: &'static str,
 }
@@ -34,7 +35,8 @@ pub struct PaidGrant {
 impl PaidGrant {
     /// How this payment stands.
     pub fn of(record: &AgencyRecord<impl BlockStore>, payment: &AgencyPayment) -> Self {
-        Self::with_returns(record.lattice, &LastReturns::of(record, [payment.to]), payment, record.owner.today())
+        let last = returned_by(record.lattice, payment).unwrap_or(payment.to);
+        Self::with_returns(record.lattice, &LastReturns::of(record, [last]), payment, record.owner.today())
     }
 
     /// The same for a caller that has no record.
@@ -45,12 +47,11 @@ impl PaidGrant {
         today: u32,
     ) -> Self {
         let status = lattice.status(payment.at);
-        let is_agency = |account| lattice.address(account) == lattice.network().agency_address();
-        let is_closed_to_agency = lattice.heir(payment.to).is_some_and(is_agency);
+        let last = returned_by(lattice, payment);
         let state = match (Fault::of_verdict(status.verdict), lattice.claim(payment.at)) {
             (Some(fault), _) => fault.code(),
-            (None, Some(_)) if returns.covers(payment) => "given-back",
-            (None, Some(claim)) if lattice.is_past_close(claim) && is_closed_to_agency => TAKEN_BACK,
+            (None, Some(_)) if returns.covers(last.unwrap_or(payment.to), payment) => "given-back",
+            (None, Some(_)) if last.is_some() => TAKEN_BACK,
             (None, Some(claim)) if lattice.is_past_close(claim) => "forwarded",
             (None, Some(_)) => "collected",
             (None, None) if status.is_final && payment.due > Some(today) => "not-due",
@@ -83,6 +84,21 @@ impl PaidGrant {
     }
 }
 
+/// The closed account that has forwarded a grant to the agency, if neither its payee's phone nor an heir's has claimed it.
+fn returned_by(lattice: &Lattice<impl BlockStore>, grant: &AgencyPayment) -> Option<Acct> {
+    let (mut send, mut account) = (grant.at, grant.to);
+    for _ in 0..MOST_HEIRS {
+        let heir = lattice.heir(account)?;
+        let claim = lattice.claim(send).filter(|claim| lattice.is_past_close(*claim))?;
+        if lattice.address(heir) == lattice.network().agency_address() {
+            return Some(account);
+        }
+        let mut later = lattice.winners(account).iter_from(lattice.fields(claim).seq + 1);
+        (send, account) = (later.find(|at| matches!(lattice.fields(*at).body, LocalBody::Send { .. }))?, heir);
+    }
+    None
+}
+
 /// One programme's grants that nobody collected, and that went back to the agency.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct TakenBack {
@@ -98,7 +114,7 @@ impl TakenBack {
         let (lattice, mut taken_back) = (record.lattice, BTreeMap::<Series, Self>::new());
         let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return taken_back };
         let programmes = Vec::from_iter(record.totals().into_keys().filter(|series| Kind::Programme.includes(series)));
-        for account in lattice.closed_to(agency).map(|account| lattice.address(account)) {
+        for account in Debts::new(lattice).predecessors(agency).into_iter().map(|account| lattice.address(account)) {
             for series in &programmes {
                 let payments = record.payments(series, &account).into_values();
                 for grant in payments.map(|it| PaidGrant::of(record, &it)).filter(|it| it.state == TAKEN_BACK) {

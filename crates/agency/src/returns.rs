@@ -11,6 +11,7 @@ use kestrel_lattice::{Acct, Address, Amount, BlockStore, Hash};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, RETURN, Series};
 
+use crate::compensation::can_be_paid;
 use crate::sum;
 
 /// An account that was closed to the agency as an unused one, and has signed blocks. All figures are in cents.
@@ -20,7 +21,7 @@ pub struct UsedAccount {
     pub account: Address,
     /// What the ledger has forwarded from it.
     pub taken: u64,
-    /// What its rejected payments were for, whether or not the agency has compensated them yet.
+    /// What its rejected payments to other accounts were for, whether or not the agency has compensated them yet.
     pub spent: u64,
     /// What has been given back.
     pub returned: u64,
@@ -41,7 +42,11 @@ impl UsedAccount {
             }
             let account = lattice.address(closed);
             let total = record.total(&series(&account)).unwrap_or_default();
-            let spent = sum([debts.lost(closed), debts.paid_by_agency(closed)].concat().iter().map(|debt| debt.cents));
+            let mut payments = debts.lost(closed);
+            // No compensation pays for the others, such as a cash-out, so their money is still the owner's.
+            payments.retain(|debt| debt.to != closed && can_be_paid(lattice, &lattice.address(debt.to)));
+            payments.extend(debts.paid_by_agency(closed));
+            let spent = sum(payments.iter().map(|debt| debt.cents));
             let (taken, returns) = (lattice.forwarded(closed), total.payments as u32);
             all.insert(account, Self { account, taken, spent, returned: total.cents, returns });
         }
@@ -101,10 +106,16 @@ impl LastReturns {
         Self(last_returns)
     }
 
-    /// Whether the balance of this grant's payee has been given back since.
-    pub fn covers(&self, grant: &AgencyPayment) -> bool {
-        self.0.get(&grant.to).is_some_and(|seq| *seq > grant.seq)
+    /// Whether an account's balance has been given back since this grant.
+    pub fn covers(&self, account: Acct, grant: &AgencyPayment) -> bool {
+        self.0.get(&account).is_some_and(|seq| *seq > grant.seq)
     }
+}
+
+/// By recalled account, the cents that have been given back.
+pub fn given_back(record: &AgencyRecord<impl BlockStore>) -> BTreeMap<Address, u64> {
+    let total = |(account, _): (Address, _)| Some((account, record.total(&series(&account))?.cents));
+    heirs(record).into_iter().filter_map(total).collect()
 }
 
 /// Each recalled account whose balance has been given back, with the key that got it. That key has had the account's grants.

@@ -178,7 +178,7 @@ fn a_flipped_bit_in_any_text_is_never_backed_up() {
         Member { name: "Officer".into(), role: Role::Officer },
         Call { method: "POST".into(), target: "/v1/mints".into() },
     );
-    node.books().propose(&who, &call, (b"its body", Some("its summary")), "its digest", 1).unwrap();
+    node.books().propose(&who, &call, (b"its body", Some("its summary")), ("its digest", None), 1).unwrap();
     let row = RoundRow { line: 2, grant: None, reference: "ref-17".into(), fault: Some("a-fault".into()) };
     node.books().record_round(&Name::new(Kind::Programme, "winter"), ([0; 32], "5,9-12"), vec![row], 1).unwrap();
     node.books().name_kiosk(&kiosk, "Hillside", None).unwrap();
@@ -221,7 +221,7 @@ fn only_an_approval_that_was_carried_out_bars_a_restore() {
     let may_restore = || node.books().are_behind(&node.0.network, &node.0.key(0), &backup, node.1.path()).unwrap();
     let [one, other] = ["A", "B"].map(|name| Member { name: name.into(), role: Role::Approver });
     let (mut books, call) = (node.books(), Call { method: "POST".into(), target: "/v1/mints".into() });
-    let id = books.propose(&one, &call, (b"{}", None), "", 0).unwrap();
+    let id = books.propose(&one, &call, (b"{}", None), ("", None), 0).unwrap();
     books.approve(&other, id, &call, None, 1).unwrap();
     books.fail_job(id, &Default::default(), 1).unwrap();
     assert!(may_restore());

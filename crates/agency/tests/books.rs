@@ -220,8 +220,8 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
 
     let [mint, close] =
         ["/v1/mints", "/v1/closings"].map(|target| Call { method: "POST".into(), target: target.into() });
-    let id = books.propose(&a, &mint, (b"{}", None), "", 0).unwrap();
-    assert_eq!(books.propose(&b, &mint, (b"{}", None), "", 0).unwrap(), id);
+    let id = books.propose(&a, &mint, (b"{}", None), ("", None), 0).unwrap();
+    assert_eq!(books.propose(&b, &mint, (b"{}", None), ("", None), 0).unwrap(), id);
     assert_eq!([&a, &c].map(|who| refusal(books.approve(who, id, &mint, None, 0))), ["second-person"; 2]);
     assert_eq!(refusal(books.approve(&b, id, &close, None, 0)), "not-waiting");
     assert_eq!(books.approve(&b, id, &mint, None, 0).unwrap().body, b"{}");
@@ -231,7 +231,7 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
 
     for role in [Role::Removed, Role::Viewer, Role::Officer] {
         books.change_staff(&[change("C", Role::Officer)], false).unwrap();
-        let id = books.propose(&c, &close, (b"{}", None), "", 0).unwrap();
+        let id = books.propose(&c, &close, (b"{}", None), ("", None), 0).unwrap();
         books.change_staff(&[change("c", role)], false).unwrap();
         assert_eq!(books.approve(&b, id, &close, None, 0).is_ok(), role == Role::Officer);
     }

@@ -27,7 +27,13 @@ fn enrolled() -> Offices {
     books.correct(&account(1), moved, (offices.network.agency_address(), 3)).unwrap();
     let call = Call { method: "PUT".into(), target: format!("/v1/households/{}", account(1)) };
     books
-        .propose(&Member { name: "A".into(), role: Role::Officer }, &call, (body.as_bytes(), Some(&body)), "", 3)
+        .propose(
+            &Member { name: "A".into(), role: Role::Officer },
+            &call,
+            (body.as_bytes(), Some(&body)),
+            ("", None),
+            3,
+        )
         .unwrap();
     offices
 }
@@ -307,7 +313,7 @@ fn a_file_that_is_proposed_after_an_erasure_is_wiped_once_its_proposal_has_ended
         erase(&offices, 1).unwrap();
         let [one, other] = ["A", "B"].map(|name| Member { name: name.into(), role: Role::Approver });
         let (mut books, call) = (offices.books(), Call { method: "POST".into(), target: "/v1/grants".into() });
-        let id = books.propose(&one, &call, (LEAVER.repeat(500).as_bytes(), None), "", 60).unwrap();
+        let id = books.propose(&one, &call, (LEAVER.repeat(500).as_bytes(), None), ("", None), 60).unwrap();
         if is_approved {
             books.approve(&other, id, &call, None, 61).unwrap();
             books.finish_job(id, &serde_json::json!({})).unwrap();

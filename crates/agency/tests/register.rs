@@ -577,7 +577,8 @@ fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     let downgrade = "DROP TABLE heirs; DROP TABLE pending_merges; DROP TABLE second_households; DROP TABLE jobs;
         DROP TABLE decided_kiosk_payments; DROP TABLE ended_reports; DROP TABLE list_cursors; DROP TABLE erasures;
         DROP TABLE erased_hashes; DROP TABLE erased_twins; DROP TABLE unerased_at_kiosks; DROP TABLE pending_wipes;
-        DROP TABLE unerased_copies; DROP TABLE erased_references; DROP TABLE register_version; PRAGMA user_version = 9";
+        DROP TABLE unerased_copies; DROP TABLE erased_references; DROP TABLE register_version;
+        ALTER TABLE proposals DROP COLUMN seen_reasons; PRAGMA user_version = 9";
     let db = rusqlite::Connection::open(folder.path().join(FILE)).unwrap();
     let triggers = "SELECT group_concat('DROP TRIGGER ' || name, ';') FROM sqlite_schema WHERE instr(sql, 'UPDATE register_version')";
     db.execute_batch(&db.query_row(triggers, [], |row| row.get::<_, String>(0)).unwrap()).unwrap();

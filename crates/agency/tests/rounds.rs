@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use kestrel_agency::catalogue::{Catalogue, LookAlike};
-use kestrel_agency::grants::{Fault, GrantFile, Kind, KioskPayments, Median, Name, Outcome, Repeated, Round};
+use kestrel_agency::grants::{
+    Fault, GrantFile, Kind, KioskPayments, Median, Name, Outcome, RepeatSearch, Repeated, Round,
+};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
 use kestrel_wallet::name_key::NameKey;
@@ -25,8 +27,6 @@ struct Agency {
     /// All the reasons of the last row that was held back.
     reasons: Vec<Fault>,
     kiosk_payments: KioskPayments,
-    /// The terms of the last check.
-    round: Option<Round>,
     /// The due date of its next rounds.
     due: Option<u32>,
 }
@@ -50,7 +50,6 @@ impl Agency {
             looks_for_mistakes: false,
             reasons: Vec::new(),
             kiosk_payments: KioskPayments::default(),
-            round: None,
             due: None,
             town,
         }
@@ -78,9 +77,10 @@ impl Agency {
         let mut round = Round {
             programme,
             confirmed,
+            seen_reasons: None,
             payees,
             held_back: Default::default(),
-            twins: self.twins.clone(),
+            twins: self.twins.clone().into(),
             has_lost_records: false,
             is_screened: false,
             unnamed_from: Some(self.first_seq),
@@ -94,7 +94,8 @@ impl Agency {
         };
         if self.looks_for_mistakes {
             round.median = Median::of(&file.grants);
-            round.repeated = Repeated::find(&self.record(), &round, &Repeated::sample(&file.grants, &round.held_back));
+            let (mut search, record) = (RepeatSearch::new(&round, &file.grants), self.record());
+            round.repeated = std::iter::repeat_with(|| search.step(&record, &round, 2)).flatten().next().unwrap();
         }
         let record = self.record();
         let mut outcomes =
@@ -110,13 +111,12 @@ impl Agency {
                     run.faults.push((row.line, reasons[0]));
                     self.reasons = reasons;
                 }
-                Outcome::Due(order) => {
+                Outcome::Due(order, _) => {
                     run.due.push(row.line);
                     orders.push(order);
                 }
             }
         }
-        self.round = Some(round);
         (run, orders)
     }
 
@@ -609,11 +609,10 @@ fn a_running_round_leaves_out_a_household_that_a_kiosk_has_paid_since_its_check(
     let (mut agency, file, kiosk) = (Agency::new(), "{1},50, {2},50,", 3);
     agency.town.pay(0, kiosk, 100);
     agency.kiosk_payments.read(&agency.town.lattice, &agency.town.heads[kiosk].account, &Default::default());
-    let mut orders = agency.check("May", file, "").1;
-    let round = agency.round.take().unwrap();
-    round.drop_paid_by_kiosks(&agency.town.lattice, &mut orders);
-    assert_eq!(orders.len(), 2);
+    assert_eq!(agency.check("May", file, "").0, run(&[2, 3], &[], &[]));
+    agency.kiosk_payments.update(&agency.town.lattice);
+    assert_eq!(agency.check("May", file, "").0, run(&[2, 3], &[], &[]));
     agency.town.send(kiosk, 1, 50);
-    round.drop_paid_by_kiosks(&agency.town.lattice, &mut orders);
-    assert_eq!(Vec::from_iter(orders.iter().map(|it| it.order.to)), [agency.town.heads[2].account]);
+    agency.kiosk_payments.update(&agency.town.lattice);
+    assert_eq!(agency.check("May", file, "").0, run(&[3], &[], &[(2, Fault::PaidByKiosk(50))]));
 }

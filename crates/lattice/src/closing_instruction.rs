@@ -54,6 +54,12 @@ impl ClosingInstruction {
         self.terms().uncollected.is_some()
     }
 
+    /// Whether it is a recall that was given while money could still be cashed out, and so must not be carried out.
+    /// `cashing_out_ends` is from the agency's latest notice, in minutes since 1970.
+    pub fn is_early_recall(&self, cashing_out_ends: Option<u32>) -> bool {
+        self.is_recall() && cashing_out_ends.is_none_or(|ends| self.terms().given / 60_000 < u64::from(ends))
+    }
+
     /// Whether the agency has signed all of it.
     pub fn is_authentic(&self, network: &Network) -> bool {
         let are_signed = |(terms, signature)| {

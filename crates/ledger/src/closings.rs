@@ -2,9 +2,13 @@
 //!
 //! A thief of the agency's key could otherwise close every account to himself at once. Both follow from the entries
 //! (`decisions.rs`), so whichever process signs the next checkpoint, on whatever disk, knows the latest orders and the day's closings.
+//!
+//! A recall waits until cashing out has ended, since an account in a cut-off valley looks unused. It then leaves half of the
+//! quota to stolen phones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore, Body, ClosingInstruction, EstateProposal, Estates, Lattice, Network};
 use kestrel_node::HeldOrder;
@@ -51,8 +55,7 @@ impl ClosingBook {
 
     fn forget_what_is_over<S: BlockStore>(&mut self, lattice: &Lattice<S>, minute: u32) {
         self.orders.retain(|account, held| !lattice.is_closed(account) && lattice.last_checkpoint().0 < held.until);
-        // A clock that was once far ahead must not use up the quota for years.
-        self.closed.retain(|_, closed| closed.abs_diff(minute) < MINUTES_A_DAY);
+        self.closed.retain(|_, closed| minute.saturating_sub(*closed) < MINUTES_A_DAY);
     }
 }
 
@@ -92,11 +95,31 @@ fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
     record
 }
 
+/// The time by which the quota goes. It follows the calendar forwards, and runs on by itself while the calendar is behind it.
+/// So a calendar that is reset and then corrected frees no quota, and one that was once far ahead uses none up for years.
+#[derive(Default)]
+struct QuotaClock {
+    /// The time since 1970 at which the process's own clock was zero.
+    origin: Duration,
+    /// In minutes since 1970.
+    minute: u32,
+}
+
+impl QuotaClock {
+    fn advance(&mut self, now: Duration, at_least: u32) {
+        self.origin = self.origin.max(Duration::from_secs(u64::from(at_least) * 60).saturating_sub(now));
+        self.minute = at_least.max(((self.origin + now).as_secs() / 60).try_into().unwrap_or(u32::MAX));
+    }
+}
+
 pub(crate) struct Closings {
     quota: usize,
     most_blocks: usize,
-    /// The ledger's clock, in minutes since 1970.
+    /// The ledger's calendar, in minutes since 1970.
     pub minute: u32,
+    /// The same for the end of the notice's last day for cashing out.
+    pub cashing_out_ends: Option<u32>,
+    clock: QuotaClock,
     /// The last entry that this process has followed, and the last that has a record.
     pub read_through: u64,
     last_record: u64,
@@ -120,6 +143,8 @@ impl Closings {
             quota: settings.daily_closings,
             most_blocks: settings.most,
             minute: 0,
+            cashing_out_ends: None,
+            clock: QuotaClock::default(),
             read_through: 0,
             last_record: 0,
             recorded: ClosingBook::default(),
@@ -172,19 +197,20 @@ impl Closings {
     }
 
     /// Forgets what is over, takes over the notes of format 4, and works out what the entries lack.
-    pub fn review<S: BlockStore>(&mut self, lattice: &Lattice<S>, cache: &mut NoteCache) {
+    pub fn review<S: BlockStore>(&mut self, lattice: &Lattice<S>, cache: &mut NoteCache, now: Duration) {
         let noted = from_notes(&cache.notes, lattice.network());
         noted.orders.iter().for_each(|held| self.add(held.instruction));
         self.unrecorded.closed.extend(noted.closed);
 
         let (recorded, unrecorded) = (&mut self.recorded, &mut self.unrecorded);
-        recorded.forget_what_is_over(lattice, self.minute);
+        self.clock.advance(now, recorded.closed.values().copied().fold(self.minute, u32::max));
+        recorded.forget_what_is_over(lattice, self.clock.minute);
         for (account, order) in &mut unrecorded.orders {
             *order = merge(recorded.orders.get(account), *order);
         }
         unrecorded.orders.retain(|account, order| recorded.orders.get(account) != Some(order));
         unrecorded.closed.retain(|account, _| !recorded.closed.contains_key(account));
-        unrecorded.forget_what_is_over(lattice, self.minute);
+        unrecorded.forget_what_is_over(lattice, self.clock.minute);
         self.recorded_in.retain(|it, _| recorded.orders.contains_key(it) || recorded.closed.contains_key(it));
         self.outdated.retain(|account, _| recorded.orders.contains_key(account));
         if *self.shared_orders != recorded.orders {
@@ -205,20 +231,32 @@ impl Closings {
             BTreeSet::from_iter(self.recorded.closed.keys().chain(self.unrecorded.closed.keys()).copied());
         let mut due = self.due(lattice);
         due.retain(|it| !(is_admitting && it.is_recall()));
-        // A stolen phone does not wait for a day's quota behind recalls.
-        due.sort_by_key(ClosingInstruction::is_recall);
+        let stolen = BTreeSet::from_iter(due.iter().filter(|it| !it.is_recall()).map(|it| it.account));
+        // A stolen phone that has inherited is closed first, before its thief can spend that. One that is about to
+        // inherit is closed after its predecessor, whose order would otherwise lapse.
+        let has_inherited =
+            |account| lattice.account(&account).is_some_and(|it| lattice.closed_to(it).next().is_some());
+        due.sort_by_key(|it| (it.is_recall(), !has_inherited(it.account), !stolen.contains(&it.order.heir)));
         if charged.len() < self.quota || due.iter().any(|it| charged.contains(&it.account)) {
             let outdated = lattice.outdated_recalls(&due);
             self.outdated.extend(due.iter().filter(|it| outdated.contains(&it.account)).map(|it| (it.account, *it)));
         }
-        self.is_over_quota = false;
+        let (mut is_any_left_out, mut stops_a_thief) = (false, false);
         for instruction in due.iter().filter(|it| self.outdated.get(&it.account) != Some(it)) {
-            if !charged.contains(&instruction.account) && charged.len() >= self.quota {
-                self.is_over_quota = true;
+            // No money is forwarded to a stolen phone that the quota would then leave open.
+            let mut accounts = vec![instruction.account];
+            accounts.extend(stolen.get(&instruction.order.heir));
+            accounts.retain(|account| !charged.contains(account));
+            let quota = if instruction.is_recall() { self.quota / 2 } else { self.quota };
+            if !accounts.is_empty() && charged.len() + accounts.len() > quota {
+                is_any_left_out = true;
             } else if proposal.len() < self.most_blocks && proposal.close(instruction.account, instruction.order) {
-                charged.insert(instruction.account);
+                charged.extend(accounts);
+                stops_a_thief |= !instruction.is_recall();
             }
         }
+        // The agency's node takes the flag to be about every open account, so it waits until this one is seen to be closed.
+        self.is_over_quota = is_any_left_out && !stops_a_thief;
         proposal
     }
 
@@ -242,6 +280,8 @@ impl Closings {
         let mut due = Vec::from_iter(latest.values().filter(|held| held.is_confirmed).map(|held| held.instruction));
         let heirs = BTreeSet::from_iter(latest.values().map(|held| held.instruction.order.heir));
         due.retain(|it| lattice.check_closing(&it.account, &it.order).is_ok());
+        let has_ended = self.cashing_out_ends.is_some_and(|ends| ends <= self.minute);
+        due.retain(|it| !it.is_recall() || has_ended && !it.is_early_recall(self.cashing_out_ends));
         due.retain(|it| self.outdated.get(&it.account) != Some(it) && !(it.is_recall() && heirs.contains(&it.account)));
         due
     }
@@ -251,7 +291,7 @@ impl Closings {
     /// An entry that `is_adopted` stands for one that is lost, and that may have corrected an order.
     pub fn decisions(&self, number: u64, closed: impl Iterator<Item = Address>, is_adopted: bool) -> Decisions {
         let mut book = ClosingBook { orders: BTreeMap::new(), closed: self.unrecorded.closed.clone() };
-        book.closed.extend(closed.map(|account| (account, self.minute)));
+        book.closed.extend(closed.map(|account| (account, self.clock.minute)));
         if is_adopted {
             for (account, held) in self.recorded.orders.iter().filter(|(_, held)| held.is_confirmed) {
                 book.orders.insert(*account, HeldOrder { is_confirmed: false, ..*held });

@@ -139,7 +139,10 @@ impl Driver {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
             settlement.hear_rosters(device.take_kept_rosters());
-            settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
+            // After a flat battery the calendar is behind the last root.
+            let minute = kestrel_node::api::minute().max(device.state_root().map_or(0, |root| root.minute));
+            settlement.hear_closing_orders(device.take_closing_orders(), minute);
+            settlement.hear_end_of_cashing_out(device.end_of_cashing_out());
             settlement.hear_write_off(device.known_write_off());
             settlement.set_storage_full(device.is_storage_full());
             settlement.set_feed_congested(device.is_feed_congested());

@@ -218,6 +218,11 @@ impl Settlement {
         }
     }
 
+    /// Takes the minute in which the notice's last day for cashing out ends. No recall is carried out before that.
+    pub fn hear_end_of_cashing_out(&mut self, minute: Option<u32>) {
+        self.closings.cashing_out_ends = minute;
+    }
+
     /// Takes the write-off that the device has, for the case that no entry has one. Call it before [`Settlement::prepare`].
     pub fn hear_write_off(&mut self, list: Option<&WriteOff>) {
         if self.write_off.list().is_none() && self.write_off.on_device.as_ref() != list {
@@ -431,7 +436,7 @@ impl Settlement {
         for (gateway, answer) in &self.linked {
             self.witnesses.hear_gateway(&mut self.notes, *gateway, answer.as_ref());
         }
-        self.closings.review(lattice, &mut self.notes);
+        self.closings.review(lattice, &mut self.notes, now);
         self.withdraw_outdated_closings(lattice);
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {

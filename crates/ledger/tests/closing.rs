@@ -34,13 +34,15 @@ struct Office {
     ledger: Process,
     database: Sqlite,
     orders_given: u64,
+    cashing_out_ends: Option<u32>,
 }
 
 impl Office {
     fn new() -> Self {
         let fixture = Fixture::new(1);
-        let mut office =
-            Self { ledger: Process::new(&fixture), database: in_memory(&fixture.network), fixture, orders_given: 0 };
+        let (ledger, database) = (Process::new(&fixture), in_memory(&fixture.network));
+        let mut office = Self { ledger, database, fixture, orders_given: 0, cashing_out_ends: Some(0) };
+        office.ledger.settlement.hear_end_of_cashing_out(office.cashing_out_ends);
         for account in 0..5 {
             let open = office.fixture.open(account);
             office.ledger.lattice.insert(&office.fixture.network.id(&open), &open, None);
@@ -87,6 +89,7 @@ impl Office {
         let settings = Settings { daily_closings, ..SETTINGS };
         self.ledger.restart(&self.fixture, settings);
         self.ledger.settlement.hear_closing_orders([], minute);
+        self.ledger.settlement.hear_end_of_cashing_out(self.cashing_out_ends);
         self.finish();
     }
 

@@ -96,7 +96,7 @@ pub struct SeriesTotal {
     pub last_seq: u32,
     /// Its minute. A mint has none.
     pub last_minute: Option<u32>,
-    /// The due date of the last that has one.
+    /// The latest due date.
     pub last_due: Option<u32>,
     /// The highest [`PaymentName::approved`].
     pub most_approved: u32,
@@ -347,7 +347,7 @@ impl NameIndex {
             cents: series.total.cents.saturating_add(payment.amount.cents()),
             last_seq: payment.seq,
             last_minute: series.total.last_minute.max(payment.minute),
-            last_due: payment.due.or(series.total.last_due),
+            last_due: payment.due.max(series.total.last_due),
             most_approved: series.total.most_approved.max(name.approved),
         };
     }

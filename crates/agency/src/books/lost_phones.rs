@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_lattice::Address;
 use kestrel_wallet::lost_phones::{LostPhones, Report};
 use rusqlite::params;
 
@@ -36,6 +37,12 @@ impl Books {
         let lapsed = Vec::from_iter(recorded.iter().filter(|it| !still_open.contains(&(it.account, it.source))));
         ended.extend(self.ended_by_a_person(&lapsed)?);
         Ok(LostPhones { open, ended })
+    }
+
+    /// Whether a household has enrolled a replacement for this account's phone.
+    pub fn has_replacement(&self, account: &Address) -> Result<bool> {
+        let (_reading, account) = (self.one_moment()?, account.to_string());
+        Ok(self.replaced_phones()?.iter().any(|(old, _)| *old == account))
     }
 
     /// Each with whether it still waits.

@@ -105,6 +105,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/14-list-cursors.sql"),
     include_str!("schema/15-erasures.sql"),
     include_str!("schema/16-register-version.sql"),
+    include_str!("schema/17-seen-reasons.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 10;

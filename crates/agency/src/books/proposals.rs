@@ -5,6 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{Books, Error, JobOrder, Member, Result, Role, jobs};
+use crate::grants::SeenReasons;
 use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_WAITING: usize = 200;
@@ -55,18 +56,22 @@ pub struct LogLine {
 
 impl Books {
     /// Stores a call for approval, unless the same one waits already, and returns its number.
-    /// `shown` is the digest of what it would pay now.
+    /// `shown` is the digest of what it would pay now, and `seen` is what its confirmed rows override.
     pub fn propose(
         &mut self,
         who: &Member,
         call: &Call,
         (body, summary): (&[u8], Option<&str>),
-        shown: &str,
+        (shown, seen): (&str, Option<&SeenReasons>),
         time: u64,
     ) -> Result<u32> {
         let db = self.db.transaction()?;
-        let same = "SELECT id FROM proposals WHERE state = 'waiting' AND method = ? AND target = ? AND body = ?";
-        if let Some(id) = db.query_row(same, params![call.method, call.target, body], |row| row.get(0)).optional()? {
+        let seen = seen.map(|seen| serde_json::to_string(seen).expect("plain data always serialises"));
+        let same = "SELECT id FROM proposals
+                    WHERE state = 'waiting' AND method = ? AND target = ? AND body = ? AND seen_reasons IS ?";
+        if let Some(id) =
+            db.query_row(same, params![call.method, call.target, body, seen], |row| row.get(0)).optional()?
+        {
             return Ok(id);
         }
         let waiting = "SELECT count(*) FROM proposals WHERE state = 'waiting'";
@@ -74,8 +79,8 @@ impl Books {
             return Err(Error::Refused("too-many-waiting", "too many proposals wait: approve or decline some first"));
         }
         let id = db.query_row(
-            "INSERT INTO proposals VALUES (NULL, ?, ?, ?, ?, 'waiting', ?, ?, ?) RETURNING id",
-            params![time, who.name, call.method, call.target, summary, body, shown],
+            "INSERT INTO proposals VALUES (NULL, ?, ?, ?, ?, 'waiting', ?, ?, ?, ?) RETURNING id",
+            params![time, who.name, call.method, call.target, summary, body, shown, seen],
             |row| row.get(0),
         )?;
         log(&db, (who, time), "prepared", call, Some(id))?;
@@ -98,6 +103,13 @@ impl Books {
         self.check_integrity("proposals")?;
         let query = "SELECT body FROM proposals WHERE id = ? AND state = 'waiting' AND NOT (? AND summary IS NOT NULL)";
         self.db.query_row(query, params![id, is_shown], |row| row.get(0)).optional()?.ok_or(GONE)
+    }
+
+    /// What the confirmed rows of a proposed round override.
+    pub fn seen_reasons(&self, id: u32) -> Result<Option<SeenReasons>> {
+        let query = "SELECT seen_reasons FROM proposals WHERE id = ?";
+        let json: Option<String> = self.db.query_row(query, [id], |row| row.get(0)).optional()?.ok_or(GONE)?;
+        json.map(|json| serde_json::from_str(&json).map_err(|_| Error::Damaged)).transpose()
     }
 
     /// Makes a proposal a running job, if `who` may approve it and it is for this very call. It may pay what she was `shown`,

@@ -144,6 +144,14 @@ impl Fault {
         }
     }
 
+    /// The cents that its household has been paid already, if that is the reason.
+    pub fn cents_paid(self) -> Option<u64> {
+        match self {
+            Self::PaidBefore(cents) | Self::PaidByKiosk(cents) | Self::PaidOtherAccount(cents) => Some(cents),
+            _ => None,
+        }
+    }
+
     /// Its name over HTTP.
     pub fn code(self) -> &'static str {
         match self {

@@ -47,13 +47,11 @@ impl KioskPayments {
         }
     }
 
-    /// The sends of the same kiosks that have come since these were read.
-    pub(super) fn later(&self, lattice: &Lattice<impl BlockStore>) -> Self {
-        let mut later = Self { heights: self.heights.clone(), ..Self::default() };
-        for kiosk in self.heights.keys() {
-            later.read(lattice, kiosk, &BTreeSet::new());
+    /// Adds the sends of the same kiosks that have come since.
+    pub fn update(&mut self, lattice: &Lattice<impl BlockStore>) {
+        for kiosk in Vec::from_iter(self.heights.keys().copied()) {
+            self.read(lattice, &kiosk, &BTreeSet::new());
         }
-        later
     }
 
     /// Whether there are none.

@@ -34,8 +34,8 @@ pub use self::file::{GrantFile, Layout};
 pub use self::kiosk_payments::KioskPayments;
 pub use self::names::{Kind, Name, RequestKeys};
 pub(crate) use self::names::{fold_case, is_invisible};
-pub use self::repeats::Repeated;
-pub use self::round::{ConfirmedLines, Outcome, Round};
+pub use self::repeats::{RepeatSearch, Repeated};
+pub use self::round::{ConfirmedLines, Outcome, Round, SeenReasons};
 pub use self::warnings::{Concern, Median, Warning, Warnings};
 
 /// One sound row.

@@ -1,22 +1,18 @@
-//! A file that has just been paid under another programme's name, or by an earlier version, whose payments name no programme.
+//! A file that has just been paid under other programmes' names, or by an earlier version, whose payments name no programme.
 //!
 //! It may as well be the next round of a weekly programme. Only a person can tell, so the rows that match are held back.
 //! A round that is paid ahead counts as paid on its due date.
-
-use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 use kestrel_wallet::succession::{OrderedClosings, Succession};
 
-use super::{Fault, Grant, Kind, Round};
+use super::{Grant, Kind, Round};
 
 /// A payment counts as recent for so many minutes.
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
-/// So many rows are compared with each other programme's payments.
-const SAMPLE: usize = 100;
 
-/// Those who have recently made most of a file's payments.
+/// The recent payers that a file may repeat. There are none unless, together, they have made most of its payments.
 #[derive(Debug, Clone, Default)]
 pub struct Repeated {
     /// None stands for an earlier version.
@@ -25,31 +21,57 @@ pub struct Repeated {
     due: Option<u32>,
 }
 
-impl Repeated {
-    /// The payees and amounts that stand for a file in [`Self::find`]. The rows that the register leaves out of every round do not.
-    pub fn sample(grants: &[Grant], held_back: &BTreeMap<Address, Fault>) -> Vec<(Address, Amount)> {
-        let rows = Vec::from_iter(grants.iter().filter(|row| !held_back.contains_key(&row.to)));
-        rows.iter().step_by(1 + rows.len() / SAMPLE).map(|row| (row.to, row.amount)).collect()
+/// Compares every row of a file with the recent payments, a slice at a time.
+pub struct RepeatSearch {
+    candidates: Repeated,
+    unread: Vec<(Address, Amount)>,
+    repeats: usize,
+    others: usize,
+}
+
+impl RepeatSearch {
+    /// The rows that the register leaves out of every round do not count. Those that the round's programme has paid do,
+    /// so paying some of a file ends no hold on the others.
+    pub fn new(round: &Round, grants: &[Grant]) -> Self {
+        let rows = grants.iter().filter(|row| !round.held_back.contains_key(&row.to));
+        let candidates = Repeated { payers: Vec::new(), minute: round.minute, due: round.due };
+        Self { candidates, unread: rows.map(|row| (row.to, row.amount)).collect(), repeats: 0, others: 0 }
     }
 
-    /// The rows that the round's programme has paid count too, so paying some of a file ends no hold on the others.
-    pub fn find(record: &AgencyRecord<impl BlockStore>, round: &Round, sample: &[(Address, Amount)]) -> Self {
-        let mut repeated = Self { payers: Vec::new(), minute: round.minute, due: round.due };
-        let sample = Vec::from_iter(sample.iter().filter(|(to, _)| record.lattice.enrolled(to).is_some()));
-        let mut others = record.totals();
-        others.retain(|series, total| {
-            Kind::Programme.includes(series)
-                && (total.last_due.is_some() || repeated.is_recent(total.last_minute, None))
-        });
-        others.remove(&round.programme.series());
-        for payer in others.into_keys().map(Some).chain([None]) {
-            let matches =
-                sample.iter().filter(|(to, amount)| repeated.has_paid(record, &round.closings, payer, to, *amount));
-            if 2 * matches.count() > sample.len() {
-                repeated.payers.push(payer);
+    /// Reads up to so many more rows. Returns the outcome once the rest cannot change it.
+    pub fn step(&mut self, record: &AgencyRecord<impl BlockStore>, round: &Round, most: usize) -> Option<Repeated> {
+        self.candidates.find_payers(record, &round.programme.series());
+        if self.candidates.payers.is_empty() {
+            return Some(Repeated::default());
+        }
+        for (to, amount) in self.unread.split_off(self.unread.len().saturating_sub(most)) {
+            if self.candidates.includes(record, &round.closings, &to, amount) {
+                self.repeats += 1;
+            } else if record.lattice.enrolled(&to).is_some() {
+                self.others += 1;
             }
         }
-        repeated
+        if self.repeats > self.others + self.unread.len() {
+            return Some(self.candidates.clone());
+        }
+        if self.repeats + self.unread.len() <= self.others {
+            return Some(Repeated::default());
+        }
+        None
+    }
+}
+
+impl Repeated {
+    fn find_payers(&mut self, record: &AgencyRecord<impl BlockStore>, own: &Series) {
+        let mut others = record.totals();
+        others.retain(|series, total| {
+            let latest = total.last_minute.max(total.last_due);
+            series != own && Kind::Programme.includes(series) && self.is_recent(latest, None)
+        });
+        self.payers = others.into_keys().map(Some).collect();
+        if record.unnamed_count() > 0 {
+            self.payers.push(None);
+        }
     }
 
     /// Whether one of them has made this payment, to its payee or to an account that closings join to that.
@@ -60,21 +82,17 @@ impl Repeated {
         to: &Address,
         amount: Amount,
     ) -> bool {
-        self.payers.iter().any(|payer| self.has_paid(record, closings, *payer, to, amount))
-    }
-
-    fn has_paid(
-        &self,
-        record: &AgencyRecord<impl BlockStore>,
-        closings: &OrderedClosings,
-        payer: Option<Series>,
-        to: &Address,
-        amount: Amount,
-    ) -> bool {
+        if self.payers.is_empty() {
+            return false;
+        }
+        let mut accounts = Succession::of(record.lattice, closings, to).others;
+        accounts.insert(*to);
         let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute, paid.due);
-        Succession::of(record.lattice, closings, to).others.iter().chain([to]).any(|account| match payer {
-            Some(series) => record.payments(&series, account).into_values().any(is_alike),
-            None => record.unnamed_payments(account).any(is_alike),
+        accounts.iter().any(|account| {
+            self.payers.iter().any(|payer| match payer {
+                Some(series) => record.payments(series, account).into_values().any(is_alike),
+                None => record.unnamed_payments(account).any(is_alike),
+            })
         })
     }
 

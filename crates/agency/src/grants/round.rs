@@ -8,12 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use kestrel_lattice::debts::GrantForSend;
 use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 use kestrel_wallet::succession::{OrderedClosings, StoppedPhones, Succession};
+use serde::{Deserialize, Serialize};
 
 use super::{Concern, Fault, Grant, KioskPayments, Median, Name, Repeated, for_sends};
 use crate::paid_ahead::MOST_AHEAD;
@@ -23,6 +25,10 @@ const SPREADSHEET_DIGITS: usize = 15;
 /// This bit of a grant's [`PaymentName::approved`] says that the register held back a row of its file. It outlasts the books.
 const SCREENED: u32 = 1 << 31;
 
+/// By line, the reasons for holding a row back that a person was shown when she confirmed it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeenReasons(BTreeMap<u64, BTreeSet<String>>);
+
 /// The terms on which a file is paid.
 #[derive(Debug, Clone)]
 pub struct Round {
@@ -30,14 +36,16 @@ pub struct Round {
     pub programme: Name,
     /// The rows that a person wants paid even if they would be held back.
     pub confirmed: ConfirmedLines,
+    /// Once they are known, a confirmed row is still held back for any other reason.
+    pub seen_reasons: Option<SeenReasons>,
     /// Every account in the file, with one of its lines.
     pub payees: BTreeMap<Address, u64>,
     /// The accounts that the register gives no grant, and why.
-    pub held_back: BTreeMap<Address, Fault>,
+    pub held_back: Arc<BTreeMap<Address, Fault>>,
     /// Whether the register has a doubt about any account in the file.
     pub is_screened: bool,
     /// See [`crate::books::Books::twins`].
-    pub twins: BTreeMap<Address, Vec<Address>>,
+    pub twins: Arc<BTreeMap<Address, Vec<Address>>>,
     /// See [`crate::books::Books::have_lost_any`].
     pub has_lost_records: bool,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
@@ -63,8 +71,8 @@ pub struct Round {
 pub enum Outcome {
     /// Nothing: it has been paid.
     Paid(AgencyPayment),
-    /// Sign this.
-    Due(NamedOrder),
+    /// Sign this, although there are these reasons to hold it back, which a person has overridden.
+    Due(NamedOrder, Vec<Fault>),
     /// Report this.
     Fault(Fault),
     /// Report all these reasons, since confirming the row overrides them all. There is at least one.
@@ -75,7 +83,7 @@ impl Outcome {
     /// Why the row is not paid. The chief reason comes first.
     pub fn faults(&self) -> &[Fault] {
         match self {
-            Self::Paid(_) | Self::Due(_) => &[],
+            Self::Paid(_) | Self::Due(..) => &[],
             Self::Fault(fault) => std::slice::from_ref(fault),
             Self::HeldBack(reasons) => reasons,
         }
@@ -88,6 +96,8 @@ pub struct ConfirmedLines(Vec<RangeInclusive<u64>>);
 
 impl Round {
     /// Judges all the rows that a file has for one account. The outcomes are in no particular order.
+    ///
+    /// This alone decides whether a row is paid. It is called for the dry run, and again in the turn that signs.
     pub fn judge<'a>(&self, record: &AgencyRecord<impl BlockStore>, rows: &'a [Grant]) -> Vec<(&'a Grant, Outcome)> {
         let Some(to) = rows.first().map(|row| row.to) else { return Vec::new() };
         let payments = record.payments(&self.programme.series(), &to);
@@ -119,27 +129,34 @@ impl Round {
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
                 _ if self.held_back.contains_key(&to) => outcomes.push((row, Outcome::Fault(self.held_back[&to]))),
-                Some(_) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::HeldBack(holds))),
+                Some(_) if !self.is_confirmed(row, &holds) => outcomes.push((row, Outcome::HeldBack(holds))),
                 _ => match row.keys.send {
                     Some(send) => {
                         let grant = GrantForSend { send, face: row.amount };
-                        outcomes.push((row, Outcome::Due(NamedOrder::for_send(grant, self.order(row)))));
+                        outcomes.push((row, Outcome::Due(NamedOrder::for_send(grant, self.order(row)), holds)));
                     }
-                    None => due.push(row),
+                    None => due.push((row, holds)),
                 },
             }
         }
         let paid_ahead = payments.values().filter(|payment| payment.due > Some(self.minute)).count();
         if self.due.is_some() && paid_ahead + due.len() > MOST_AHEAD {
-            outcomes.extend(due.into_iter().map(|row| (row, Outcome::Fault(Fault::TooManyAhead))));
+            outcomes.extend(due.into_iter().map(|(row, _)| (row, Outcome::Fault(Fault::TooManyAhead))));
             return outcomes;
         }
         let approved = (payments.len() + due.len()) as u32 | if self.is_screened { SCREENED } else { 0 };
-        for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
+        for ((row, holds), ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
             let name = PaymentName { series: self.programme.series(), ordinal, approved };
-            outcomes.push((row, Outcome::Due(NamedOrder { due: self.due, ..NamedOrder::new(name, self.order(row)) })));
+            outcomes.push((
+                row,
+                Outcome::Due(NamedOrder { due: self.due, ..NamedOrder::new(name, self.order(row)) }, holds),
+            ));
         }
         outcomes
+    }
+
+    fn is_confirmed(&self, row: &Grant, holds: &[Fault]) -> bool {
+        self.confirmed.contains(row.line) && self.seen_reasons.as_ref().is_none_or(|seen| seen.cover(row.line, holds))
     }
 
     fn order(&self, row: &Grant) -> Order {
@@ -153,27 +170,17 @@ impl Round {
 
     /// The sends of kiosks to a payee, to the accounts that share its money, and to its twins, each with its cents.
     pub fn paid_by_kiosks(&self, lattice: &Lattice<impl BlockStore>, to: &Address) -> Vec<(BlockId, u64)> {
-        self.sends_to_household(lattice, &self.kiosk_payments, to)
-    }
-
-    /// Leaves out the grants to the households that a kiosk is seen to have paid since the rows were judged.
-    pub fn drop_paid_by_kiosks(&self, lattice: &Lattice<impl BlockStore>, grants: &mut Vec<NamedOrder>) {
-        let later = self.kiosk_payments.later(lattice);
-        grants.retain(|grant| self.sends_to_household(lattice, &later, &grant.order.to).is_empty());
-    }
-
-    fn sends_to_household(
-        &self,
-        lattice: &Lattice<impl BlockStore>,
-        sends: &KioskPayments,
-        to: &Address,
-    ) -> Vec<(BlockId, u64)> {
-        if sends.is_empty() {
+        if self.kiosk_payments.is_empty() {
             return Vec::new();
         }
         let mut accounts = Succession::of(lattice, &self.closings, to).others;
         accounts.extend(self.twins.get(to).into_iter().flatten().chain([to]));
-        accounts.iter().flat_map(|account| sends.to(account)).copied().collect()
+        accounts.iter().flat_map(|account| self.kiosk_payments.to(account)).copied().collect()
+    }
+
+    /// The account at which a payee's money ends, unless that is the agency.
+    pub fn recipient(&self, lattice: &Lattice<impl BlockStore>, to: &Address) -> Address {
+        Succession::of(lattice, &self.closings, to).heirs.pop().unwrap_or(*to)
     }
 
     /// What makes a row look like a mistake.
@@ -398,6 +405,22 @@ impl<'a> Matching<'a> {
     }
 }
 
+impl SeenReasons {
+    /// Those of these lines.
+    pub fn of(reasons: &BTreeMap<u64, Vec<Fault>>) -> Self {
+        Self(reasons.iter().map(|(line, holds)| (*line, holds.iter().map(Self::text).collect())).collect())
+    }
+
+    fn cover(&self, line: u64, holds: &[Fault]) -> bool {
+        self.0.get(&line).is_some_and(|seen| holds.iter().all(|hold| seen.contains(&Self::text(hold))))
+    }
+
+    /// A sum is part of the reason, since a further payment to the household is news.
+    fn text(hold: &Fault) -> String {
+        format!("{} {}", hold.code(), hold.cents_paid().unwrap_or(0))
+    }
+}
+
 impl ConfirmedLines {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
@@ -406,7 +429,8 @@ impl ConfirmedLines {
 
     /// Whether a person has confirmed this line.
     pub fn contains(&self, line: u64) -> bool {
-        self.0.iter().any(|lines| lines.contains(&line))
+        let earlier = &self.0[..self.0.partition_point(|lines| *lines.start() <= line)];
+        earlier.last().is_some_and(|lines| lines.contains(&line))
     }
 }
 
@@ -414,7 +438,7 @@ impl FromStr for ConfirmedLines {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut ranges = Vec::new();
+        let mut ranges = Vec::<RangeInclusive<u64>>::new();
         for range in text.split_terminator(',') {
             let (first, last) = range.split_once('-').unwrap_or((range, range));
             match (first.trim().parse(), last.trim().parse()) {
@@ -422,6 +446,14 @@ impl FromStr for ConfirmedLines {
                 _ => return Err("give the lines to confirm by their numbers, as in 5,9-12"),
             }
         }
+        ranges.sort_unstable_by_key(|lines| *lines.start());
+        ranges.dedup_by(|next, lines| {
+            let overlaps = next.start() <= lines.end();
+            if overlaps {
+                *lines = *lines.start()..=*lines.end().max(next.end());
+            }
+            overlaps
+        });
         Ok(Self(ranges))
     }
 }

@@ -23,7 +23,7 @@ use kestrel_wallet::lost_phones::{LostPhones, Report};
 use kestrel_wallet::names::{AgencyRecord, NamedOrder};
 use kestrel_wallet::note::{Note, RequestName, Sale};
 use kestrel_wallet::page::{Limit, Page};
-use kestrel_wallet::succession::StoppedPhones;
+use kestrel_wallet::succession::{Stop, StoppedPhones};
 use kestrel_wallet::{Keep, Order, Owner, Readiness, Refusal, SalePaid, Served, View};
 
 use crate::notice::{LastDay, SignedNotice, Terms};
@@ -105,6 +105,7 @@ forward! {
     fn set_bank_files(&mut self, files: BankFiles) = wallet();
     fn agency_record(&mut self) -> Result<AgencyRecord<'_, Log<D::File>>, Refusal> = wallet(node);
     fn next_notice_serial(&mut self, now: u64) -> Result<u64, Refusal> = wallet(node);
+    fn known_stop(&mut self, payee: &Address) -> Option<Stop> = wallet(node);
     fn pay_named(&mut self, orders: &[NamedOrder]) -> Result<Issued, Refusal> = wallet(node, cx);
     fn pay_confirmed(&mut self, orders: &[NamedOrder], confirmed: BTreeSet<Address>)
         -> Result<Issued, Refusal> = wallet(node, cx);
@@ -185,6 +186,8 @@ forward! {
     fn ordered_closings(&self) -> BTreeMap<Address, (Address, ClosingState)> = node();
     fn unconfirmed_closings(&self) -> impl Iterator<Item = (Address, Address)> = node();
     fn closing_terms(&self, account: &Address) -> Option<ClosingTerms> = node();
+    fn end_of_cashing_out(&self) -> Option<u32> = node();
+    fn ledger_calendar(&self) -> Option<u32> = node(cx);
     fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> = node();
 
     // node/full/age

@@ -26,6 +26,8 @@ pub enum ClosingMessage {
     },
     /// The ledger's answer, on the way back.
     Page(OrdersPage),
+    /// From the ledger to the agency's node: its calendar, in minutes since 1970.
+    Calendar(u32),
 }
 
 /// The agency's request for one page of the orders that the ledger holds.

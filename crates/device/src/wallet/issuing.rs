@@ -123,6 +123,13 @@ impl<D: Disk> Wallet<D> {
         Ok(self.known_stopped_phones(node))
     }
 
+    /// Why a thief may get what is paid to an account, as far as this node knows. A closing must not wait to learn more.
+    pub fn known_stop(&mut self, node: &Node<D>, payee: &Address) -> Option<Stop> {
+        // That brings the chain's reports up to date, if it can.
+        _ = self.agency_record(node);
+        self.known_stopped_phones(node).of(node.lattice(), payee)
+    }
+
     fn known_stopped_phones(&self, node: &Node<D>) -> StoppedPhones {
         let reported = self.reported_lost(node).into_iter().map(|account| (account, Stop::ReportedLost));
         let mut phones = BTreeMap::from_iter(reported);

@@ -2,14 +2,14 @@
 
 use std::io::IsTerminal;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_lattice::Address;
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::names::Names;
 use crate::client::agrees;
-use crate::client::api::Api;
+use crate::client::api::{self, Api};
 use crate::client::words::{amount, list, money, text};
 
 #[derive(clap::Args)]
@@ -25,6 +25,9 @@ pub struct Args {
     /// The heir is another household, such as a neighbour who lends a phone, so both records stay
     #[arg(long)]
     other_household: bool,
+    /// Its owner has reported the phone lost, so an unused account may be closed to the agency before cashing out has ended
+    #[arg(long)]
+    reported_lost: bool,
     /// Show both accounts, and close nothing
     #[arg(long)]
     dry_run: bool,
@@ -52,8 +55,17 @@ pub fn close(args: &Args) -> Result<()> {
         }
         ensure!(agrees("Close it for good?")?, "nothing was closed");
     }
-    let order = json!({ "account": account.to_string(), "heir": heir.to_string(), "same_household": same_household });
-    let closing = super::patiently(|| api.send(api.request(Method::POST, "closings").json(&order)))?;
+    let order = json!({
+        "account": account.to_string(),
+        "heir": heir.to_string(),
+        "same_household": same_household,
+        "reported_lost": args.reported_lost,
+    });
+    let closing = super::patiently(|| api.send(api.request(Method::POST, "closings").json(&order)));
+    let closing = closing.map_err(|error| match api::code(&error) {
+        Some("too-early") => anyhow!("{error}. If it is, add --reported-lost"),
+        _ => error,
+    })?;
     ensure!(closing["heir"] == order["heir"], "an earlier order has closed that account to {}", text(&closing["heir"]));
     match text(&closing["state"]) {
         "closed" => {

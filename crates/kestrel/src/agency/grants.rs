@@ -57,9 +57,13 @@ pub fn run(args: &Args) -> Result<()> {
         ("even_if_doubtful", args.even_if_doubtful),
         ("even_if_repeated", args.even_if_repeated),
     ];
-    let call = |path| {
+    let call = |path, shown: Option<&str>| {
         let terms = [("programme", &args.programme), ("confirm", &args.confirm.join(","))];
-        let request = api.request(Method::POST, path).query(&terms).query(&flags).query(&[("due_on", &args.due_on)]);
+        let mut request =
+            api.request(Method::POST, path).query(&terms).query(&flags).query(&[("due_on", &args.due_on)]);
+        if let Some(shown) = shown {
+            request = request.header("Kestrel-Shown", shown);
+        }
         let answer = super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())));
         answer.map_err(|error| match api::code(&error) {
             Some("similar-name") => anyhow!(
@@ -69,7 +73,7 @@ pub fn run(args: &Args) -> Result<()> {
         })
     };
 
-    let plan: Value = call("grants/check")?.json()?;
+    let plan: Value = call("grants/check", None)?.json()?;
     print(&plan);
     if list(&plan["faults"]).count() > 0 && !args.skip_faults {
         bail!("nothing was paid. Correct those rows, or add --skip-faults to leave them out{}", advice(&plan));
@@ -80,7 +84,8 @@ pub fn run(args: &Args) -> Result<()> {
         println!("This was a dry run. To pay, add --pay.");
         return Ok(());
     }
-    let paid = follow(call("grants")?).context("interrupted; run the same command again, and nobody is paid twice")?;
+    let paid = follow(call("grants", plan["shown"].as_str())?)
+        .context("interrupted; run the same command again, and nobody is paid twice")?;
     println!("Paid {paid} grants. All are saved on a second device.");
     Ok(())
 }
@@ -112,6 +117,9 @@ fn advice(plan: &Value) -> String {
 fn print(plan: &Value) {
     for row in list(&plan["faults"]) {
         println!("line {}: {}", row["line"], text(&row["detail"]));
+    }
+    for row in list(&plan["confirmed"]).flat_map(|row| list(&row["overrides"])) {
+        println!("line {} is confirmed, or it would be {}", row["line"], text(&row["detail"]));
     }
     for (name, total) in [("to pay", &plan["due"]), ("already paid", &plan["paid"])] {
         println!("{name:<13}{:>8} grants {:>15}", number(&total["grants"]), amount(&total["cents"]));

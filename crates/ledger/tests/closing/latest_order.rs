@@ -57,6 +57,50 @@ fn a_recall_that_has_waited_closes_only_an_account_that_is_as_the_agency_saw_it(
 }
 
 #[test]
+fn a_recall_is_carried_out_only_if_it_was_given_after_cashing_out_had_ended() {
+    for (ends, given, now, is_closed) in [
+        (None, MINUTE, MINUTE, false),
+        (Some(MINUTE + 1), MINUTE, MINUTE + DAY, false),
+        (Some(MINUTE + 1), MINUTE + DAY, MINUTE, false),
+        (Some(MINUTE), MINUTE, MINUTE, true),
+    ] {
+        let mut office = Office::new();
+        office.open_with_grant(10);
+        office.finish();
+        office.cashing_out_ends = ends;
+        office.restart(200, now);
+        office.give(office.recall(10, 10, u64::from(given) * 60_000), now);
+        assert_eq!(office.heir_of(10).is_some(), is_closed, "{ends:?} {given} {now}");
+    }
+}
+
+#[test]
+fn no_balance_is_forwarded_to_a_stolen_phone_that_the_quota_leaves_open() {
+    for (first, second) in [(OWNER, HEIR), (HEIR, OWNER)] {
+        for quota in [1, 2] {
+            let mut office = Office::new();
+            office.restart(quota, MINUTE);
+            office.order(first, second);
+            office.order(second, STALL);
+            office.finish();
+            assert_eq!([first, second].map(|it| office.heir_of(it).is_some()), [quota == 2, true]);
+        }
+    }
+}
+
+#[test]
+fn a_calendar_that_is_reset_and_corrected_frees_no_quota() {
+    let mut office = Office::new();
+    office.restart(1, MINUTE);
+    (1..4).for_each(|account| office.order(account, 0));
+    office.finish();
+    office.restart(1, 10);
+    office.ledger.settlement.hear_closing_orders([], MINUTE + 5);
+    office.finish();
+    assert_eq!(office.ledger.lattice.closed_accounts().count(), 1);
+}
+
+#[test]
 fn a_recall_waits_for_the_end_of_a_bundle() {
     let mut office = Office::new();
     office.open_with_grant(10);
@@ -105,7 +149,7 @@ impl Model {
     const QUOTA: usize = 2;
 
     fn check(&mut self, office: &Office, minute: u32, seed: u64) {
-        let mut is_any_due = false;
+        let (mut is_any_due, mut is_recall_due, mut has_recalled) = (false, false, false);
         for (account, latest) in &self.latest {
             let holds = !(latest.is_recall() && self.used.contains(account));
             match office.heir_of(*account) {
@@ -113,14 +157,18 @@ impl Model {
                     assert!(holds, "seed {seed}: a recall has closed an account in use");
                     assert_eq!(office.ledger.lattice.address(heir), latest.order.heir, "seed {seed}");
                     self.closed_at.insert(*account, minute);
+                    has_recalled |= latest.is_recall();
                 }
                 Some(_) => {}
-                None => is_any_due |= holds,
+                None if latest.is_recall() => is_recall_due |= holds,
+                None => is_any_due = true,
             }
         }
         let today = self.closed_at.values().filter(|closed| minute - **closed < DAY).count();
         assert!(today <= Self::QUOTA, "seed {seed}: {today} closings in a day");
         assert!(today == Self::QUOTA || !is_any_due, "seed {seed}: an order has been forgotten");
+        assert!(today >= Self::QUOTA / 2 || !is_recall_due, "seed {seed}: a recall has been forgotten");
+        assert!(today <= Self::QUOTA / 2 || !has_recalled, "seed {seed}: a recall has taken over half of the quota");
     }
 }
 

@@ -40,7 +40,21 @@ export async function close(account, heir, sameHousehold) {
   const [whose, whoseHeir] = await describe([account, heir]);
   const question = t("close-confirm", { account: whose, heir: heir === state.node.agency ? t("agency") : whoseHeir });
   if (!confirm([question, ...(await grantsNotDue(account))].join("\n\n"))) return null;
-  const closing = /** @type {Closing} */ (await call("closings", { body: { account, heir, same_household: sameHousehold } }));
+  const body = { account, heir, same_household: sameHousehold };
+  try {
+    return closingNote(await call("closings", { body }));
+  } catch (/** @type {any} */ error) {
+    if (error.code !== "too-early" || !confirm(t("close-is-lost"))) throw error;
+    return closingNote(await call("closings", { body: { ...body, reported_lost: true } }));
+  }
+}
+
+/**
+ * A warning, until the account is closed.
+ * @param {{state: string}} closing
+ * @returns {Element}
+ */
+export function closingNote(closing) {
   return closing.state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${closing.state}`));
 }
 

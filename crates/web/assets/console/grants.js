@@ -96,7 +96,7 @@ async function dryRun(round, outcome) {
 
 /**
  * How the file was read, and what looks like a mistake.
- * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, due_on: ?string, paid_due_on?: string[], confirmed: {line: number, address: string, cents: number}[]}} plan
+ * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number, due_on: ?string, paid_due_on?: string[], confirmed: {line: number, address: string, cents: number, overrides: BadRow[]}[]}} plan
  */
 export function summary({ columns, amounts, warnings, strangers, confirmed, due_on: dueOn, paid_due_on: paidDueOn = [] }) {
   const warning = ({ code, rows, lines, column }) => {
@@ -112,7 +112,7 @@ export function summary({ columns, amounts, warnings, strangers, confirmed, due_
     strangers > 0 && note("care", "warning", t("warning-strangers", { count: count(strangers) })),
     confirmed.length > 0 && h("div.stack.confirmed", {},
       note("care", "warning", t("warning-confirmed", { count: count(confirmed.length) })),
-      table(["line#", "payee", "amount#"], confirmed.slice(0, MOST_FAULTS).map(({ line, address, cents }) => [count(line), personLink(address), money(cents)])),
+      table(["line#", "payee", "amount#", "overrides"], confirmed.slice(0, MOST_FAULTS).map(({ line, address, cents, overrides }) => [count(line), personLink(address), money(cents), overrides.map((fault) => h("div", {}, reason(fault)))])),
     ),
   ];
 }

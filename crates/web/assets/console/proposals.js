@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
 import { payeeTable } from "./cash.js";
+import { closingNote } from "./closings.js";
 import { heldTable, planSummary } from "./compensation.js";
 import { contestSummary } from "./contests.js";
 import { erasedNotes } from "./erasure.js";
@@ -77,7 +78,8 @@ function section(proposal, outcome) {
     if (subject === "contests") return contestSummary(answer);
     if (answer.saved === false) return note("care", "warning", t("approved-unsaved"));
     if (answer.held?.length) return [note("care", "warning", t("others-paid")), heldTable(answer.held)];
-    return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", subject === "closings" ? t(`closing-${answer.state}`) : t("approved"));
+    if (subject === "closings") return closingNote(answer);
+    return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", t("approved"));
   }));
   const approveButton = role === "approver" && name !== by && h("button.main", { onclick: approve }, t("approve-it"));
   // What these would pay is not in the proposal, so the approver sees a dry run first.

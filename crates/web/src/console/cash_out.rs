@@ -18,7 +18,7 @@ use kestrel_agency::cash_out::{BankFiles, Batch, CashBook, DoubtfulSum, Payout, 
 use kestrel_agency::sure_reserve;
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
 use kestrel_node::Device;
-use kestrel_node::api::{Problem, minute};
+use kestrel_node::api::Problem;
 use kestrel_store::Folder;
 use kestrel_wallet::Refusal;
 use serde::{Deserialize, Serialize};
@@ -257,7 +257,8 @@ pub(super) async fn retire(
         if batch.cents > balance {
             return Err(Refusal::TooLittle { balance }.into());
         }
-        let orders = Vec::from_iter(redemptions.iter().map(|it| it.retirement(device.network(), tag, minute())));
+        let minute = super::days::sure_minute(device)?;
+        let orders = Vec::from_iter(redemptions.iter().map(|it| it.retirement(device.network(), tag, minute)));
         lock(&cash.originals).insert(tag, approved);
         Ok::<_, Problem>(device.pay_named(&orders)?)
     });

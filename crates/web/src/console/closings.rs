@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use kestrel_agency::ending::{looks_unused, recallable};
 use kestrel_lattice::{Address, ClosingTerms, Unclosable};
 use kestrel_node::api::Problem;
 use kestrel_node::{ClosingRefusal, ClosingState, Device};
@@ -31,6 +32,10 @@ pub(super) struct ClosingRequest {
     /// Whether the two are one household, so that the register merges their records. A later call can change this answer.
     /// Without it the register asks, unless both records name one person.
     same_household: Option<bool>,
+    /// Its owner has reported the phone lost or stolen. Without such a report, here or in the register, an unused account is
+    /// closed to the agency only after the notice's last day for cashing out.
+    #[serde(default)]
+    reported_lost: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -82,7 +87,13 @@ pub(super) async fn close(
         job.save_mandate(&console, &latest).await?;
     }
     if before.is_none_or(|before| before == latest) {
-        console.handle.with(move |device| device.order_closing(account, heir, terms(None))).await?.map_err(problem)?;
+        console.share_changed_register().await;
+        let is_lost = console.is_reported_lost(&request, account).await;
+        let ordered = console.handle.with(move |device| {
+            let terms = allowed_terms(device, account, heir, is_lost)?;
+            device.order_closing(account, heir, terms).map_err(problem)
+        });
+        ordered.await??;
     }
     if let Some(is_same) = request.same_household {
         console.say_same_household(account, heir, is_same).await?;
@@ -95,6 +106,50 @@ pub(super) async fn close(
         tokio::time::sleep(LOOK_EVERY).await;
     }
     one(State(console), Path(account.to_string())).await
+}
+
+/// Refuses a closing when it is prepared, so that its author is told, and not its approver. A node that is behind takes any.
+pub(super) async fn check(console: &Console, body: &[u8]) -> Result<(), Problem> {
+    let Ok(request) = serde_json::from_slice::<ClosingRequest>(body) else { return Ok(()) };
+    let (Ok(account), Ok(heir)) = (request.account.trim().parse(), request.heir.trim().parse()) else { return Ok(()) };
+    if heir != console.agency {
+        return Ok(());
+    }
+    let is_lost = console.is_reported_lost(&request, account).await;
+    console.handle.with(move |device| allowed_terms(device, account, heir, is_lost)).await?.map(drop)
+}
+
+/// Decides whether an account's money may go to this heir now, and on what terms.
+fn allowed_terms(
+    device: &mut Device<Folder>,
+    account: Address,
+    heir: Address,
+    is_lost: bool,
+) -> Result<ClosingTerms, Problem> {
+    if device.lattice().is_closed(&account) || account == heir {
+        return Ok(terms(None));
+    }
+    if heir != device.network().agency_address() {
+        if device.lattice().is_closed(&heir) || device.known_stop(&heir).is_none() {
+            return Ok(terms(None));
+        }
+        let why = "the heir's own phone is reported lost or is to be closed, so whoever has it could spend the money: \
+                   name the phone that replaces it";
+        return Err(refuse(why, "heir-stopped"));
+    }
+    let is_stopped_already = device.closing_terms(&account).is_some_and(|terms| terms.uncollected.is_none());
+    if is_lost || is_stopped_already || !looks_unused(device.lattice(), &account) {
+        return Ok(terms(None));
+    }
+    super::ending::require_ended(device)?;
+    Ok(terms(recallable(device.lattice(), u64::MAX, u32::MAX).remove(&account)))
+}
+
+impl Console {
+    async fn is_reported_lost(&self, request: &ClosingRequest, account: Address) -> bool {
+        request.reported_lost
+            || self.office.books(move |books, _| books.has_replacement(&account)).await.unwrap_or(false)
+    }
 }
 
 /// How far the closing of one account has got

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use kestrel_agency::compensation::{Mandate, Plan, Terms};
-use kestrel_agency::{CapSearch, Caps, sure_reserve};
+use kestrel_agency::{CapSearch, Caps, returns, sure_reserve};
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Verdict};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, await_witness};
@@ -154,7 +154,7 @@ pub(super) async fn check(
     Json(terms): Json<CompensationTerms>,
 ) -> Result<impl IntoResponse, Problem> {
     let has_approvals = !terms.approve.is_empty();
-    let (terms, caps) = (terms.parse()?, caps(&console).await?);
+    let (mut terms, caps) = (terms.parse()?, caps(&console).await?);
     let is_agency = console.require_agency().is_ok();
     let mut reserve = None;
     if is_agency {
@@ -163,8 +163,12 @@ pub(super) async fn check(
     }
     let planned = console.handle.with(move |device| {
         // After a lost disk, the node may not hold an approved send yet.
-        if is_agency && has_approvals {
-            device.agency_record()?;
+        if is_agency {
+            match device.agency_record() {
+                Ok(record) => terms.given_back = returns::given_back(&record),
+                Err(refusal) if has_approvals => return Err(refusal.into()),
+                Err(_) => {}
+            }
         }
         let (stopped, lattice) = (device.stopped_phones()?, device.lattice());
         let (plan, held) = plan(lattice, &caps, &terms, &stopped)?;
@@ -253,8 +257,10 @@ impl Run {
         let turn = console.handle.with(move |device| {
             may_export(device)?;
             let (stopped, balance) = (device.stopped_phones()?, device.spendable());
-            let lattice = device.agency_record()?.lattice;
-            let (mut plan, held) = plan(lattice, &run.caps, &run.terms, &stopped)?;
+            let record = device.agency_record()?;
+            let (lattice, terms) =
+                (record.lattice, Terms { given_back: returns::given_back(&record), ..run.terms.clone() });
+            let (mut plan, held) = plan(lattice, &run.caps, &terms, &stopped)?;
             if let Some(Shown { mandate, from, .. }) = shown {
                 mandate.restrict(&mut plan, lattice, from);
             }
@@ -312,6 +318,7 @@ impl CompensationTerms {
     fn parse(self) -> Result<Terms, Problem> {
         Ok(Terms {
             budget: self.budget,
+            given_back: BTreeMap::new(),
             today: kestrel_node::api::minute(),
             account: self.account.map(|account| account.trim().parse()).transpose()?,
             approved: self.approve.iter().map(|send| send.trim().parse::<BlockId>()).collect::<Result<_, _>>()?,

@@ -1,4 +1,7 @@
 //! Ending a programme: closing balances, and taking back the grants that nobody has collected.
+//!
+//! Taking back closes the account, and one that is in use in a cut-off valley looks unused. So it waits until the notice's last
+//! day for cashing out is over, by when every valley has had to be in touch.
 
 use std::sync::Arc;
 
@@ -17,10 +20,10 @@ use utoipa::ToSchema;
 use super::exports::{CSV, may_export};
 use super::jobs::Job;
 use super::paid_ahead::surely_passed;
-use super::{Console, now, refuse};
+use super::{Console, days, now, refuse};
 
-/// As many as the ledger closes in a day, unless its operator has allowed more.
-const MOST_AT_ONCE: usize = 200;
+/// As many as the ledger recalls in a day, unless its operator has allowed more.
+const MOST_AT_ONCE: usize = 100;
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct RecallTerms {
@@ -30,10 +33,12 @@ pub(super) struct RecallTerms {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Recallable {
-    /// How many unused accounts have uncollected grants, and no order to close them yet.
+    /// How many unused accounts have uncollected grants, no order to close them yet, and no phone that is reported lost.
     accounts: usize,
     cents: u64,
-    /// Up to 200 of them, for one call.
+    /// Whether the notice's last day for cashing out has yet to pass. Until then nothing is taken back, and `next` is empty.
+    too_early: bool,
+    /// Up to 100 of them, for one call.
     next: Recall,
 }
 
@@ -70,10 +75,12 @@ pub(super) async fn check(
     Json(RecallTerms { before }): Json<RecallTerms>,
 ) -> Result<Json<Recallable>, Problem> {
     console.require_agency()?;
-    let all = console.handle.with(move |device| unordered(device, before)).await??;
-    let first = &all[..all.len().min(MOST_AT_ONCE)];
+    console.share_current_register().await?;
+    let found = console.handle.with(move |device| Ok::<_, Problem>((unordered(device, before)?, has_ended(device)?)));
+    let (all, has_ended) = found.await??;
+    let first = if has_ended { &all[..all.len().min(MOST_AT_ONCE)] } else { &[] };
     let next = Recall { before, accounts: first.iter().map(|(it, _)| it.to_string()).collect(), cents: total(first) };
-    Ok(Json(Recallable { accounts: all.len(), cents: total(&all), next }))
+    Ok(Json(Recallable { accounts: all.len(), cents: total(&all), too_early: !has_ended, next }))
 }
 
 /// Close unused accounts to the agency, which gets their grants back
@@ -82,7 +89,7 @@ pub(super) async fn check(
 /// checks that again when it closes.
 #[utoipa::path(post, path = "/v1/recalls", operation_id = "recall", responses(
     (status = 200, description = "These are ordered: see `GET /v1/closings`", body = Recall),
-    (status = 422, description = "Earlier orders wait for the ledger, these are too many, or they hold more than `cents`"),
+    (status = 422, description = "Cashing out has not ended, earlier orders wait for the ledger, these are too many, or they hold more than `cents`"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn recall(
@@ -93,7 +100,9 @@ pub(super) async fn recall(
     console.require_agency()?;
     let (before, shown, agency) = (wanted.before, wanted.cents, console.agency);
     let wanted = wanted.accounts.iter().map(|it| it.parse()).collect::<Result<Vec<Address>, _>>()?;
+    console.share_current_register().await?;
     let ordered = console.handle.with(move |device| {
+        require_ended(device)?;
         if job.is_repeat() && device.halt().is_some() {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the ledger is not in reach").code("not-ready"));
         }
@@ -126,14 +135,31 @@ pub(super) async fn recall(
     ordered.await?
 }
 
-fn unordered(device: &Device<Folder>, before: u64) -> Result<Vec<(Address, u64)>, Problem> {
+fn has_ended(device: &Device<Folder>) -> Result<bool, Problem> {
+    let now = days::sure_minute(device)?;
+    Ok(device.end_of_cashing_out().is_some_and(|ends| ends <= now))
+}
+
+/// Refuses to close an account that only looks unused, while its owner may still cash out.
+pub(super) fn require_ended(device: &Device<Folder>) -> Result<(), Problem> {
+    if has_ended(device)? {
+        return Ok(());
+    }
+    let why = "an unused account may be in use in a cut-off valley, so it is closed to the agency only after the notice's last \
+               day for cashing out, or if its phone is reported lost";
+    Err(refuse(why, "too-early"))
+}
+
+fn unordered(device: &mut Device<Folder>, before: u64) -> Result<Vec<(Address, u64)>, Problem> {
     may_export(device)?;
+    device.agency_record()?;
+    let stopped = device.stopped_phones()?;
     let ordered = std::collections::BTreeSet::from_iter(
         device.unconfirmed_closings().flat_map(|(account, heir)| [account, heir]),
     );
     Ok(recallable(device.lattice(), before, surely_passed(device))
         .into_iter()
-        .filter(|(account, _)| !ordered.contains(account))
+        .filter(|(account, _)| !ordered.contains(account) && !stopped.0.contains_key(account))
         .collect())
 }
 

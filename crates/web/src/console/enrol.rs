@@ -91,6 +91,9 @@ pub(super) async fn enrol(
         }
     });
     let (twin, details_ignored) = recorded.await?;
+    if is_agency {
+        console.share_changed_register().await;
+    }
     let notice = console.handle.with(|device| device.notice().cloned()).await?;
     let code = EnrolmentText::ShortVoucher(voucher.registrar.clone().map(Box::new), voucher.voucher);
     let code = code.with_notice(notice.as_ref().map(|notice| notice.without_text())).to_string();

@@ -53,8 +53,6 @@ pub(super) async fn erase(
         return Err(refuse(format!("name 1 to {MOST_AT_ONCE} accounts"), "bad-accounts"));
     }
     let households = request.accounts.iter().map(|text| text.trim().parse()).collect::<Result<Vec<Address>, _>>()?;
-    // A round that is under way relies on the register.
-    let paying = console.paying.lock().await;
     let (owed, unpaid_batches) = console.cash_due().await?;
     console.record_closings().await?;
     let erased = console.office.books(move |books, _| {
@@ -69,7 +67,6 @@ pub(super) async fn erase(
     });
     erased.await?;
     console.share_changed_register().await;
-    drop(paying);
     console.kiosk_watch.fetch_now();
     console.office.wipe().await;
     progress(State(console)).await

@@ -122,6 +122,7 @@ pub(super) async fn check(
         }
         (Needs::DryRun, Some(id)) => {
             set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id, false)).await?);
+            request.extensions_mut().insert(jobs::Proposed(id));
         }
         (Needs::Officer | Needs::Approver | Needs::LoggedViewer, _) => {
             console.office.books(move |books, _| books.record_call(&person, &made, now())).await?;
@@ -155,7 +156,11 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
     if uri.path() == "/v1/notice" {
         super::notice::check(console, &body).await?;
     }
+    if uri.path() == "/v1/closings" {
+        super::closings::check(console, &body).await?;
+    }
     let summary = if is_file { None } else { Some(summary(&body)?) };
+    let seen = if is_file { grants::seen_reasons(console, &uri, &headers, &body).await? } else { None };
     let digest = match headers.get(shown::HEADER) {
         Some(digest) => Some(digest.clone()),
         None => digest_now(console, &uri, &body).await,
@@ -163,7 +168,7 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
     let digest = digest.and_then(|it| it.to_str().ok().map(str::to_owned)).unwrap_or_default();
     let id = console
         .office
-        .books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), &digest, now()))
+        .books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), (&digest, seen.as_ref()), now()))
         .await?;
     if uri.path() == "/v1/closings" {
         console.share_changed_register().await;
@@ -176,7 +181,9 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
 async fn digest_now(console: &Arc<Console>, uri: &Uri, body: &Bytes) -> Option<HeaderValue> {
     let console = State(console.clone());
     let dry_run = match uri.path() {
-        "/v1/grants" => grants::check(console, Query::try_from_uri(uri).ok()?, body.clone()).await.into_response(),
+        "/v1/grants" => {
+            grants::check(console, Query::try_from_uri(uri).ok()?, None, body.clone()).await.into_response()
+        }
         "/v1/compensation" => compensation::check(console, Json::from_bytes(body).ok()?).await.into_response(),
         "/v1/cash-outs" => cash_out::check(console, Json::from_bytes(body).ok()?).await.into_response(),
         "/v1/notice" => return console.handle.with(|device| super::notice::digest(device)).await.ok()?.parse().ok(),

@@ -1,35 +1,29 @@
 //! Paying a file of grants. Each call takes the whole file, so any of them can be made again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Uri, header};
 use axum::response::IntoResponse;
-use kestrel_agency::grants::{Concern, Fault, Layout, Round, Warning};
+use axum::{Extension, Json};
+use kestrel_agency::grants::{Concern, Fault, Layout, SeenReasons, Warning};
 use kestrel_lattice::{Address, Amount};
-use kestrel_node::Handle;
 use kestrel_node::api::Problem;
 use kestrel_wallet::Refusal;
-use kestrel_wallet::names::NamedOrder;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedMutexGuard;
 use utoipa::{IntoParams, ToSchema};
 
-use super::jobs::{Job, LINES};
-use super::plan::Plan;
+use super::jobs::{Job, LINES, Proposed};
+use super::plan::{Agreed, DueRow, Plan};
 use super::programmes::is_new;
+use super::signing::{Mandate, Progress, Run};
 use super::{Console, refuse, shown};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
-/// So many are signed in one turn on the device's thread, under one sync.
-const BATCH: usize = 1000;
-const LOOK_FOR_RECEIPTS: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -124,6 +118,8 @@ struct ConfirmedRow {
     line: u64,
     address: String,
     cents: u64,
+    /// The reasons for which it would be held back. The confirmation covers no other.
+    overrides: Vec<BadRow>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -147,22 +143,6 @@ struct BadRow {
     also: Vec<BadRow>,
 }
 
-/// One line of the answer. The last has `done` or a `problem`, unless the node stopped.
-#[derive(Serialize, ToSchema)]
-pub(super) struct Progress {
-    /// How many this call set out to pay, less any that another call has paid since.
-    due: usize,
-    /// How many of those are signed and on this node's disk.
-    signed: usize,
-    /// How many more it has left out, since they came to be held back while it ran, as when a phone is reported lost.
-    held: usize,
-    /// How many of the agency's payments no other device has yet.
-    unsaved: usize,
-    /// All are signed and saved.
-    done: bool,
-    problem: Option<Problem>,
-}
-
 /// A dry run of a file of grants
 ///
 /// The body is CSV with a column `address`, a column `amount` or `cents`, and perhaps `reference`.
@@ -178,14 +158,15 @@ pub(super) struct Progress {
 pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Query(terms): Query<Terms>,
+    proposed: Option<Extension<Proposed>>,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
-    let plan = Plan::of(&console, &terms, file).await?;
+    let plan = Plan::of(&console, &terms, agreed_in(&console, proposed).await?, file).await?;
     let mut due = Vec::from_iter(plan.due_amounts());
     due.sort_unstable();
     let spread =
         |last: usize| Spread { smallest: due[0].cents(), median: due[last / 2].cents(), largest: due[last].cents() };
-    let payees = Vec::from_iter(plan.due.iter().map(|due| due.order.to));
+    let payees = Vec::from_iter(plan.due.iter().map(|due| due.to));
     let (shown, confirmed, faults) = (plan.digest(), ConfirmedRow::all(&plan), BadRow::all(&plan));
     Ok((
         [(shown::HEADER, shown.clone())],
@@ -223,43 +204,58 @@ pub(super) async fn pay(
     State(console): State<Arc<Console>>,
     Query(terms): Query<Terms>,
     headers: HeaderMap,
+    proposed: Option<Extension<Proposed>>,
     job: Job,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
     console.office.books(|books, _| books.check_register()).await?;
     let paying = console.paying.clone().lock_owned().await;
-    let mut plan = Plan::of(&console, &terms, file.clone()).await?;
-    let (mandate, held) = match job.mandate::<Mandate>()? {
+    let (mandate, plan, held) = match job.mandate::<Mandate>()? {
         Some(mandate) => {
+            let agreed = Agreed { seen_reasons: Some(mandate.seen_reasons.clone()), due: Some(mandate.due) };
+            let mut plan = Plan::of(&console, &terms, agreed, file).await?;
             let held = plan.keep_to(&mandate.lines);
             require_reserve(&console, &plan).await?;
-            (mandate, held)
+            (mandate, plan, held)
         }
         None => {
+            let mut plan = Plan::of(&console, &terms, agreed_in(&console, proposed).await?, file.clone()).await?;
             shown::check(&headers, &plan.digest())?;
             let mandate = begin_round(&console, terms, &file, &mut plan).await?;
             job.save_mandate(&console, &mandate).await?;
-            (mandate, 0)
+            (mandate, plan, 0)
         }
     };
-    let run = Run {
-        handle: console.handle.clone(),
-        signed: mandate.lines.len().saturating_sub(plan.due.len() + held),
-        held,
-        grants: plan.due.into(),
-        round: plan.round,
-        unnamed_payments: plan.unnamed_payments,
-        despite_stop: mandate.despite_stop,
-        paying: Some(paying),
-    };
+    let run = super::aside(move || Run::new(console, plan, mandate, held, paying)).await?;
     let lines = futures_util::stream::unfold(Some(run), |run| async {
         let mut run = run?;
         let progress = run.step().await?;
         let line = serde_json::to_string(&progress).expect("plain data always serialises") + "\n";
-        Some((Ok::<_, Infallible>(line), Some(run).filter(|_| !progress.done && progress.problem.is_none())))
+        Some((Ok::<_, Infallible>(line), Some(run).filter(|_| !progress.is_last())))
     });
     Ok(([(header::CONTENT_TYPE, LINES)], Body::from_stream(lines)))
+}
+
+/// What the confirmed rows of a round that is being proposed override. Its approval covers no reason that comes later.
+pub(super) async fn seen_reasons(
+    console: &Console,
+    uri: &Uri,
+    headers: &HeaderMap,
+    file: &Bytes,
+) -> Result<Option<SeenReasons>, Problem> {
+    let Ok(Query(terms)) = Query::<Terms>::try_from_uri(uri) else { return Ok(None) };
+    if terms.confirm.is_empty() {
+        return Ok(None);
+    }
+    let plan = Plan::of(console, &terms, Agreed::default(), file.clone()).await?;
+    shown::check(headers, &plan.digest())?;
+    Ok(Some(SeenReasons::of(&plan.overridden)))
+}
+
+async fn agreed_in(console: &Console, proposed: Option<Extension<Proposed>>) -> Result<Agreed, Problem> {
+    let Some(Extension(Proposed(id))) = proposed else { return Ok(Agreed::default()) };
+    Ok(Agreed { seen_reasons: console.office.books(move |books, _| books.seen_reasons(id)).await?, due: None })
 }
 
 /// Running out half way would favour whoever is first in the file.
@@ -301,86 +297,17 @@ async fn begin_round(console: &Console, terms: Terms, file: &Bytes, plan: &mut P
     }
     let sends = std::mem::take(&mut plan.decided_kiosk_payments);
     console.office.books(move |books, _| books.decide_kiosk_payments(&sends)).await?;
-    Ok(Mandate { lines: plan.due_lines.iter().copied().collect(), despite_stop: plan.despite_stop.clone() })
-}
-
-/// What a call has set out to pay. After a restart an approved one pays the rest of that, even if more has become due.
-#[derive(Serialize, Deserialize)]
-struct Mandate {
-    lines: BTreeSet<u64>,
-    /// See [`Plan::despite_stop`].
-    despite_stop: BTreeSet<Address>,
-}
-
-struct Run {
-    handle: Handle,
-    grants: VecDeque<NamedOrder>,
-    /// See [`Plan::round`].
-    round: Option<Arc<Round>>,
-    /// See [`Plan::unnamed_payments`].
-    unnamed_payments: usize,
-    /// See [`Plan::despite_stop`].
-    despite_stop: BTreeSet<Address>,
-    signed: usize,
-    held: usize,
-    /// Until all are signed.
-    paying: Option<OwnedMutexGuard<()>>,
-}
-
-impl Run {
-    async fn step(&mut self) -> Option<Progress> {
-        let outcome = if self.grants.is_empty() {
-            self.paying = None;
-            tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
-            Ok(())
-        } else {
-            self.pay_grants().await
-        };
-        let unsaved = self.handle.with(|device| device.unsaved()).await.ok()?;
-        let left = self.grants.len();
-        Some(Progress {
-            due: self.signed + left,
-            signed: self.signed,
-            held: self.held,
-            unsaved,
-            done: left == 0 && unsaved == 0,
-            problem: outcome.err(),
-        })
-    }
-
-    async fn pay_grants(&mut self) -> Result<(), Problem> {
-        let (mut batch, round) = (Vec::from_iter(self.grants.iter().take(BATCH).copied()), self.round.clone());
-        let (rows, unnamed_payments, despite_stop) = (batch.len(), self.unnamed_payments, self.despite_stop.clone());
-        let turn = self.handle.with(move |device| {
-            let outdated = || refuse("the agency's payments have changed since the file was checked", "faults");
-            if device.agency_record()?.unnamed_count() != unnamed_payments {
-                return Err(outdated());
-            }
-            if let Some(round) = round {
-                round.drop_paid_by_kiosks(device.lattice(), &mut batch);
-            }
-            match device.pay_confirmed(&batch, despite_stop) {
-                Err(Refusal::KeyReused) => Err(outdated()),
-                signed => Ok((signed?, rows - batch.len())),
-            }
-        });
-        let (issued, dropped) = turn.await??;
-        (self.signed, self.held) = (self.signed + issued.signed, self.held + issued.held + dropped);
-        self.grants.drain(..rows);
-        Ok(())
-    }
+    Ok(Mandate::of(plan))
 }
 
 impl ConfirmedRow {
     fn all(plan: &Plan) -> Vec<Self> {
-        let mut rows = Vec::new();
-        for (&line, due) in plan.due_lines.iter().zip(&plan.due) {
-            if plan.round.as_ref().is_some_and(|round| round.confirmed.contains(line)) {
-                rows.push(Self { line, address: due.order.to.to_string(), cents: due.order.amount.cents() });
-            }
-        }
-        rows.sort_by_key(|row| row.line);
-        rows
+        let row = |&DueRow { line, to, amount }| {
+            let overridden = plan.overridden.get(&line).into_iter().flatten();
+            let overrides = overridden.map(|fault| BadRow::with_one(line, *fault)).collect();
+            Self { line, address: to.to_string(), cents: amount.cents(), overrides }
+        };
+        plan.due.iter().filter(|due| plan.round.confirmed.contains(due.line)).map(row).collect()
     }
 }
 
@@ -398,13 +325,11 @@ impl BadRow {
     }
 
     fn with_one(line: u64, fault: Fault) -> Self {
-        let (first_line, paid) = match fault {
-            Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
-            Fault::PaidBefore(cents) | Fault::PaidByKiosk(cents) | Fault::PaidOtherAccount(cents) => {
-                (None, Some(cents))
-            }
-            _ => (None, None),
+        let first_line = match fault {
+            Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => Some(first),
+            _ => None,
         };
+        let paid = fault.cents_paid();
         Self { line, address: None, code: fault.code(), detail: fault.to_string(), first_line, paid, also: Vec::new() }
     }
 }

@@ -62,6 +62,10 @@ pub(super) struct Job {
     mandate: Option<Vec<u8>>,
 }
 
+/// The number of the proposal whose body a call has.
+#[derive(Clone, Copy)]
+pub(super) struct Proposed(pub u32);
+
 /// The approver's connection, until it has been answered.
 type Client = Option<oneshot::Sender<Response>>;
 
@@ -237,6 +241,7 @@ async fn attempt(console: &Console, job: &Arc<Running>, order: JobOrder, client:
         .header(header::CONTENT_TYPE, "application/json")
         .header(shown::HEADER, shown)
         .extension(Member { name: approved_by, role: Role::Approver })
+        .extension(Proposed(job.proposal))
         .extension(Job { running: Some(job.clone()), mandate })
         .body(Body::from(body));
     let mut calls = console.jobs.calls.get().expect("no call is served before the jobs are resumed").clone();

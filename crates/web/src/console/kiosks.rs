@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_agency::books::Kiosk;
 use kestrel_lattice::{KioskTerms, NodeCertificate};
-use kestrel_node::api::{Problem, minute};
+use kestrel_node::api::Problem;
 use kestrel_phone::enrolment::EnrolmentText;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -112,7 +112,8 @@ pub(super) async fn certify(
 ) -> Result<Json<KioskCertificate>, Problem> {
     console.require_agency_with_closings().await?;
     let key = parse_key(&new.key)?;
-    let terms = KioskTerms::new(new.quota, minute(), new.days);
+    let minute = console.handle.with(|device| super::days::sure_minute(device)).await??;
+    let terms = KioskTerms::new(new.quota, minute, new.days);
     let terms = terms.ok_or_else(|| refuse("give a quota of at least 1, and 1 to 36,500 days", "bad-terms"))?;
     let enrolled = console.handle.with(move |device| device.lattice().enrolled_by(&key.address())).await?;
     if terms.quota < enrolled {

@@ -31,6 +31,7 @@ mod programmes;
 mod returns;
 mod rounds;
 mod shown;
+mod signing;
 mod spends;
 mod staff;
 mod treasury;
@@ -89,6 +90,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         shown_twins: shown::ShownTwins::default(),
         naming: Mutex::default(),
         sharing: Mutex::default(),
+        register: treasury::SharedRegister::default(),
         paying: Arc::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
@@ -198,6 +200,7 @@ struct Console {
     naming: Mutex<()>,
     /// Held while the device is told what the books say, so that an earlier reading never replaces a later one.
     sharing: Mutex<()>,
+    register: treasury::SharedRegister,
     /// Held from the planning of a round or of compensation until it is signed, so that the next plan knows of its payments.
     paying: Arc<Mutex<()>>,
     /// The closings that the books are known to have, each with its heir.

@@ -15,7 +15,7 @@ use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::days::Day;
+use super::days::{self, Day};
 use super::jobs::Job;
 use super::{Console, now, refuse, shown};
 
@@ -138,7 +138,8 @@ impl HeldNotice {
 impl NewNotice {
     async fn terms(&self, console: &Console) -> Result<Terms, Problem> {
         let present = console.handle.with(|device| device.notice().map(|notice| notice.terms().clone())).await?;
-        let terms = self.checked(present.as_ref(), now())?;
+        let minute = console.handle.with(|device| days::sure_minute(device)).await??;
+        let terms = self.checked(present.as_ref(), u64::from(minute) * 60)?;
         let in_books = console.office.books(|books, _| books.currency()).await?;
         if !in_books.is_empty() && in_books != terms.currency {
             return Err(refuse(format!("the books are in {in_books}, and nothing is converted"), "other-currency"));

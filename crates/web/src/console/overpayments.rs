@@ -10,7 +10,7 @@ use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Console, now, refuse};
+use super::{Console, refuse};
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Overpayments {
@@ -74,7 +74,8 @@ pub(super) async fn decide(
     let paying = console.paying.lock().await;
     let mut grants = undecided(&console).await?;
     let (asked_back, settled) = (take(&mut grants, &decisions.ask_back)?, take(&mut grants, &decisions.settled)?);
-    let orders = Vec::from_iter(asked_back.iter().filter_map(|grant| grant.tying_order((now() / 60) as u32)));
+    let minute = console.handle.with(|device| super::days::sure_minute(device)).await??;
+    let orders = Vec::from_iter(asked_back.iter().filter_map(|grant| grant.tying_order(minute)));
     // A thief who has a payee's phone gains a cent.
     let payees = asked_back.iter().map(|grant| grant.payee).collect();
     console.handle.with(move |device| device.pay_confirmed(&orders, payees)).await??;

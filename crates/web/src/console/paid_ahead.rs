@@ -67,12 +67,11 @@ pub(super) fn due_date(
     asked: Option<&str>,
 ) -> Result<Option<u32>, Problem> {
     let (passed, zone) = (surely_passed(device), days::time_zone(device));
-    let last_selling_day = device.notice().and_then(|notice| notice.terms().last_selling_day);
     let mut totals = record(device)?.totals();
     let own = totals.remove(&programme.series()).and_then(|total| total.last_due);
     let Some(asked) = asked else { return Ok(own.filter(|date| *date > passed)) };
 
-    let (day, now) = (Day::parse(asked, &zone)?, minute());
+    let (day, now) = (Day::parse(asked, &zone)?, days::sure_minute(device)?);
     if own == Some(day.begins) {
         return Ok(own);
     }
@@ -85,12 +84,21 @@ pub(super) fn due_date(
     if day.begins - now > FURTHEST_MINUTES {
         return Err(refuse(format!("{asked} is over a year from now, by this node's clock"), "due-day-far"));
     }
-    if last_selling_day.is_some_and(|last| day.begins >= last.ends) {
-        return Err(refuse(format!("{asked} is after the notice's last day for selling"), "due-day-after-end"));
-    }
     if totals.values().filter(|total| total.last_due > Some(passed)).count() >= MOST_PROGRAMMES {
         let why = format!("{MOST_PROGRAMMES} programmes are paid ahead already: wait until one is due");
         return Err(refuse(why, "too-many-ahead").number(MOST_PROGRAMMES as u64));
     }
     Ok(Some(day.begins))
+}
+
+/// Refuses to pay ahead for a day on which no stall will take the money.
+pub(super) fn require_selling(device: &Device<Folder>, due: Option<u32>) -> Result<(), Problem> {
+    let last_selling_day = device.notice().and_then(|notice| notice.terms().last_selling_day);
+    match due.zip(last_selling_day) {
+        Some((due, last)) if due >= last.ends => {
+            let day = day_of(due, &days::time_zone(device));
+            Err(refuse(format!("{day} is after the notice's last day for selling"), "due-day-after-end"))
+        }
+        _ => Ok(()),
+    }
 }

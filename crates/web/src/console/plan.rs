@@ -6,35 +6,55 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use kestrel_agency::books::{Books, RoundRow};
 use kestrel_agency::grants::{
-    Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, Repeated, Round, Warnings,
+    Concern, Fault, Grant, GrantFile, Kind, KioskPayments, Layout, Median, Name, Outcome, RepeatSearch, Repeated,
+    Round, SeenReasons, Warnings,
 };
 use kestrel_agency::paid_ahead::day_of;
 use kestrel_agency::returns;
 use kestrel_lattice::{Address, Amount, BlockId};
+use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::{Disk, Folder, Log};
-use kestrel_wallet::names::{AgencyRecord, NamedOrder};
+use kestrel_wallet::names::AgencyRecord;
 
 use super::grants::Terms;
 use super::programmes::{is_new, parse_name, record};
+use super::treasury::Register;
 use super::{Console, SLICE, days, paid_ahead, refuse};
 
 type NodeRecord<'a> = AgencyRecord<'a, Log<<Folder as Disk>::File>>;
+
+/// What people have agreed to already, in a proposal or by an approval that has begun to be carried out.
+#[derive(Default)]
+pub(super) struct Agreed {
+    /// See [`Round::seen_reasons`].
+    pub seen_reasons: Option<SeenReasons>,
+    /// See [`Round::due`]. Without it, the call's day is checked and used.
+    pub due: Option<Option<u32>>,
+}
+
+/// A row that is to be paid.
+pub(super) struct DueRow {
+    pub line: u64,
+    pub to: Address,
+    pub amount: Amount,
+}
 
 /// What paying a file would do, as of the moment when it was checked.
 pub(super) struct Plan {
     /// None if no sound row belongs to it.
     pub programme: Option<Name>,
     pub is_new_programme: bool,
-    pub due: Vec<NamedOrder>,
+    /// By line.
+    pub due: Vec<DueRow>,
     /// If those are paid ahead, the minute in which their day begins, and that day.
     pub due_on: Option<(u32, String)>,
-    /// The line of each of those.
-    pub due_lines: Vec<u64>,
-    /// The payees of those whose phones a thief may have. A person has confirmed their rows.
-    pub despite_stop: BTreeSet<Address>,
-    /// The kiosks' sends for which those rows would be held back, had a person not confirmed them.
+    /// By line, the reasons for which those would be held back, had a person not confirmed them.
+    pub overridden: BTreeMap<u64, Vec<Fault>>,
+    /// The kiosks' sends among those reasons.
     pub decided_kiosk_payments: Vec<BlockId>,
+    /// Every row of each account that has one due, with the account at which its money ends.
+    pub unsigned: Vec<(Address, Grant)>,
     pub paid: Vec<Amount>,
     /// The days on which those fall due. None stands for any that are due already.
     pub paid_days: BTreeSet<Option<String>>,
@@ -49,17 +69,18 @@ pub(super) struct Plan {
     /// See [`Books::have_lost_any`].
     pub has_lost_records: bool,
     /// The terms on which its rows were judged.
-    pub round: Option<Arc<Round>>,
+    pub round: Arc<Round>,
 }
 
 impl Plan {
-    pub async fn of(console: &Console, terms: &Terms, file: Bytes) -> Result<Self, Problem> {
+    pub async fn of(console: &Console, terms: &Terms, agreed: Agreed, file: Bytes) -> Result<Self, Problem> {
         console.require_agency()?;
         let programme = parse_name(Kind::Programme, &terms.programme)?;
+        console.handle.with(|device| days::sure_minute(device)).await??;
         let unnamed_payments = console.handle.with(|device| record(device).map(|it| it.unnamed_count())).await??;
         let (name, asked) = (programme.clone(), terms.due_on.clone());
         let due_on = console.handle.with(move |device| {
-            let date = paid_ahead::due_date(device, &name, asked.as_deref());
+            let date = agreed.due.map_or_else(|| paid_ahead::due_date(device, &name, asked.as_deref()), Ok);
             date.map(|date| date.map(|minute| (minute, day_of(minute, &days::time_zone(device)))))
         });
         let due_on = due_on.await??;
@@ -69,13 +90,22 @@ impl Plan {
         let is_from_register = Books::is_grants_file(&file);
         let file = super::aside(move || GrantFile::read(&network, &name, &currency, &file)).await?;
         let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
+        let has_rows = !grants.is_empty();
+        let mut judge =
+            Judge::new(console, programme.clone(), (&terms.confirm, terms.even_if_doubtful), grants).await?;
+        let has_lost_records = judge.has_lost_records(console, is_from_register).await?;
+        let round = Arc::make_mut(&mut judge.round);
+        round.has_lost_records = has_lost_records;
+        round.due = due_on.as_ref().map(|(minute, _)| *minute);
+        round.seen_reasons = agreed.seen_reasons;
+        judge.look_for_mistakes(console, terms.even_if_repeated).await?;
         let mut plan = Self {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
             due_on,
-            due_lines: Vec::new(),
-            despite_stop: BTreeSet::new(),
+            overridden: BTreeMap::new(),
+            unsigned: Vec::new(),
             decided_kiosk_payments: Vec::new(),
             paid: Vec::new(),
             paid_days: BTreeSet::new(),
@@ -84,29 +114,26 @@ impl Plan {
             warnings,
             layout,
             unnamed_payments,
-            has_lost_records: false,
-            round: None,
+            has_lost_records,
+            round: judge.round.clone(),
         };
-        if !grants.is_empty() {
+        if has_rows {
             plan.is_new_programme = is_new(&console.catalogue().await?, &programme, &console.chain_totals().await?)?;
-            plan.programme = Some(programme.clone());
+            plan.programme = Some(programme);
         }
-        let mut judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
-        plan.has_lost_records = judge.has_lost_records(console, is_from_register).await?;
-        Arc::make_mut(&mut judge.round).has_lost_records = plan.has_lost_records;
-        Arc::make_mut(&mut judge.round).due = plan.due_on.as_ref().map(|(minute, _)| *minute);
-        judge.look_for_mistakes(console, terms.even_if_repeated).await?;
-        plan.round = Some(judge.round.clone());
         plan.add(console, judge).await?;
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
     }
 
-    /// Of the rows that are paid or due. So it stays the same while an interrupted run is finished.
+    /// Of the rows that are paid or due, so that it stays the same while an interrupted run is finished, and of what they override.
     pub fn digest(&self) -> String {
         let mut rows = Vec::from_iter(self.rows.iter().filter(|row| row.fault.is_none()).filter_map(|row| row.grant));
         rows.sort_unstable();
-        let digest = super::shown::digest(rows);
+        let mut digest = super::shown::digest(rows);
+        if !self.overridden.is_empty() {
+            digest = super::shown::digest([(digest, SeenReasons::of(&self.overridden))]);
+        }
         match &self.due_on {
             Some((_, day)) => super::shown::digest([&digest, day]),
             None => digest,
@@ -115,7 +142,7 @@ impl Plan {
 
     /// Refuses a day that would reach no grant, since those that are signed keep theirs.
     pub fn check_day_applies(&self) -> Result<(), Problem> {
-        let day = self.due_on.clone().filter(|(date, _)| *date > minute()).map(|(_, day)| day);
+        let day = self.due_on.clone().filter(|(date, _)| *date > self.round.minute).map(|(_, day)| day);
         if !self.due.is_empty() || self.paid_days.is_empty() || self.paid_days.contains(&day) {
             return Ok(());
         }
@@ -128,20 +155,24 @@ impl Plan {
 
     /// Leaves out what is due on any other line. Returns how many of these lines are neither paid nor due.
     pub fn keep_to(&mut self, lines: &BTreeSet<u64>) -> usize {
-        let due = self.due_lines.iter().copied().zip(self.due.iter().copied());
-        (self.due_lines, self.due) = due.filter(|(line, _)| lines.contains(line)).unzip();
+        self.due.retain(|row| lines.contains(&row.line));
         self.faults.iter().filter(|(line, _)| lines.contains(line)).count()
     }
 
     pub fn due_amounts(&self) -> impl Iterator<Item = Amount> {
-        self.due.iter().map(|due| due.order.amount)
+        self.due.iter().map(|due| due.amount)
     }
 
     async fn add(&mut self, console: &Console, mut judge: Judge) -> Result<(), Problem> {
-        let (mut due, mut paid_dates) = (Vec::new(), BTreeSet::new());
-        while let Some(slice) = judge.next_slice(console, |_, outcome| outcome).await? {
-            for (grant, outcome) in slice {
-                match outcome {
+        let mut paid_dates = BTreeSet::new();
+        while let Some(slice) = judge.next_slice(console, with_recipient).await? {
+            for rows in slice.chunk_by(|(one, _), (other, _)| one.to == other.to) {
+                if let Some(recipient) = rows.iter().find_map(|(_, (_, recipient))| *recipient) {
+                    self.unsigned.extend(rows.iter().map(|(grant, _)| (recipient, grant.clone())));
+                }
+            }
+            for (grant, (outcome, _)) in slice {
+                match &outcome {
                     Outcome::Paid(payment) => {
                         self.paid.push(grant.amount);
                         // A grant for a send is due at once, whatever day is given.
@@ -149,7 +180,12 @@ impl Plan {
                             paid_dates.insert(payment.due.filter(|date| *date > judge.round.minute));
                         }
                     }
-                    Outcome::Due(order) => due.push((grant.line, order)),
+                    Outcome::Due(_, overridden) => {
+                        self.due.push(DueRow { line: grant.line, to: grant.to, amount: grant.amount });
+                        if !overridden.is_empty() {
+                            self.overridden.insert(grant.line, overridden.clone());
+                        }
+                    }
                     _ => self.faults.push((grant.line, outcome.faults().to_vec())),
                 }
                 self.rows.push(RoundRow::judged(grant, &outcome));
@@ -157,25 +193,41 @@ impl Plan {
         }
         let zone = console.handle.with(|device| days::time_zone(device)).await?;
         self.paid_days = paid_dates.into_iter().map(|date| date.map(|date| day_of(date, &zone))).collect();
-        // Grants with the same name go together, since a bundle then codes that name once.
-        due.sort_unstable_by_key(|(line, due)| (due.name.ordinal, due.name.approved, *line));
-        (self.due_lines, self.due) = due.into_iter().unzip();
-
-        if !judge.round.confirmed.is_empty() {
-            let (round, payees) = (judge.round.clone(), Vec::from_iter(self.due.iter().map(|due| due.order.to)));
-            let overridden = console.handle.with(move |device| {
-                let lattice = device.lattice();
-                let by_kiosks = payees.iter().flat_map(|payee| round.paid_by_kiosks(lattice, payee));
-                let sends = by_kiosks.map(|(send, _)| send).collect();
-                (payees.into_iter().filter(|payee| round.stopped.of(lattice, payee).is_some()).collect(), sends)
+        self.due.sort_unstable_by_key(|row| row.line);
+        if !self.due.is_empty() {
+            let due = self.round.due;
+            console.handle.with(move |device| paid_ahead::require_selling(device, due)).await??;
+        }
+        if !self.overridden.is_empty() {
+            let confirmed = self.due.iter().filter(|row| self.overridden.contains_key(&row.line));
+            let (round, payees) = (self.round.clone(), Vec::from_iter(confirmed.map(|row| row.to)));
+            let sends = console.handle.with(move |device| {
+                let by_kiosks = payees.iter().flat_map(|payee| round.paid_by_kiosks(device.lattice(), payee));
+                by_kiosks.map(|(send, _)| send).collect()
             });
-            (self.despite_stop, self.decided_kiosk_payments) = overridden.await?;
+            self.decided_kiosk_payments = sends.await?;
         }
         if self.faults.iter().any(|(_, reasons)| reasons.contains(&Fault::Repeat)) {
             self.warnings.add(Concern::Repeat, None);
         }
         Ok(())
     }
+}
+
+fn with_recipient(record: &NodeRecord, round: &Round, outcome: Outcome) -> (Outcome, Option<Address>) {
+    let Outcome::Due(due, _) = &outcome else { return (outcome, None) };
+    let recipient = round.recipient(record.lattice, &due.order.to);
+    (outcome, Some(recipient))
+}
+
+/// Brings all that can change while a round is checked or paid up to date. Call it in the turn that judges.
+pub(super) fn refresh(round: &mut Round, device: &mut Device<Folder>, register: Register) -> Result<(), Problem> {
+    let returned = returns::heirs(&record(device)?);
+    round.closings = device.unconfirmed_closings().chain(returned).collect();
+    round.stopped = device.stopped_phones()?;
+    round.kiosk_payments.update(device.lattice());
+    (round.held_back, round.twins) = (register.held_back, register.twins);
+    Ok(())
 }
 
 /// Judges a programme's rows, a slice of its accounts in each turn on the device's thread.
@@ -195,8 +247,7 @@ impl Judge {
     ) -> Result<Self, Problem> {
         let confirmed = confirm.parse().map_err(|why| refuse(why, "bad-lines"))?;
         console.share_current_register().await?;
-        let in_books = console.office.books(|books, _| Ok((books.catalogue()?, books.held_back()?, books.twins()?)));
-        let (catalogue, held_back, twins) = in_books.await?;
+        let (catalogue, register) = (console.catalogue().await?, console.register.get());
         let is_all_named = even_if_doubtful || catalogue.began_after_upgrade(&programme);
         let unnamed_from = if is_all_named { None } else { Some(console.forged_blocks) };
         let by_account = super::aside(move || {
@@ -204,29 +255,25 @@ impl Judge {
             (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
         });
         let (payees, grants): (BTreeMap<_, _>, _) = by_account.await?;
-        let on_device = console.handle.with(|device| {
-            device.stopped_phones().map(|stopped| (Vec::from_iter(device.unconfirmed_closings()), stopped))
-        });
-        let (mut closings, stopped) = on_device.await??;
-        let returned = console.handle.with(|device| record(device).map(|it| returns::heirs(&it)));
-        closings.extend(returned.await??);
-        let round = Round {
+        let mut round = Round {
             kiosk_payments: kiosk_payments(console, programme.clone()).await?,
             programme,
             confirmed,
-            is_screened: held_back.keys().chain(twins.keys()).any(|account| payees.contains_key(account)),
+            seen_reasons: None,
+            is_screened: register.held_back.keys().chain(register.twins.keys()).any(|it| payees.contains_key(it)),
             payees,
-            held_back,
-            twins,
+            held_back: Arc::default(),
+            twins: Arc::default(),
             has_lost_records: false,
             unnamed_from,
-            closings: closings.into_iter().collect(),
-            stopped,
+            closings: Default::default(),
+            stopped: Default::default(),
             median: None,
             repeated: Repeated::default(),
             minute: minute(),
             due: None,
         };
+        let round = console.handle.with(move |device| refresh(&mut round, device, register).map(|()| round)).await??;
         Ok(Self { round: Arc::new(round), grants })
     }
 
@@ -234,10 +281,15 @@ impl Judge {
     async fn look_for_mistakes(&mut self, console: &Console, even_if_repeated: bool) -> Result<(), Problem> {
         Arc::make_mut(&mut self.round).median = Median::of(&self.grants);
         if !even_if_repeated {
-            let (round, sample) = (self.round.clone(), Repeated::sample(&self.grants, &self.round.held_back));
-            let find = move |device: &mut _| record(device).map(|it| Repeated::find(&it, &round, &sample));
-            let repeated = console.handle.with(find).await??;
-            Arc::make_mut(&mut self.round).repeated = repeated;
+            let (mut search, mut found) = (RepeatSearch::new(&self.round, &self.grants), None);
+            while found.is_none() {
+                let round = self.round.clone();
+                let turn = console
+                    .handle
+                    .with(move |device| record(device).map(|it| (search.step(&it, &round, SLICE), search)));
+                (found, search) = turn.await??;
+            }
+            Arc::make_mut(&mut self.round).repeated = found.unwrap_or_default();
         }
         Ok(())
     }
@@ -263,7 +315,7 @@ impl Judge {
     pub async fn next_slice<T: Send + 'static>(
         &mut self,
         console: &Console,
-        read: fn(&NodeRecord, Outcome) -> T,
+        read: fn(&NodeRecord, &Round, Outcome) -> T,
     ) -> Result<Option<Vec<(Grant, T)>>, Problem> {
         let Some(first) = self.grants.get(self.grants.len().saturating_sub(SLICE)).map(|grant| grant.to) else {
             return Ok(None);
@@ -274,7 +326,7 @@ impl Judge {
             super::has_history(device)?;
             let record = device.agency_record()?;
             let outcomes = slice.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows));
-            Ok(Some(outcomes.map(|(row, outcome)| (row.clone(), read(&record, outcome))).collect()))
+            Ok(Some(outcomes.map(|(row, outcome)| (row.clone(), read(&record, &round, outcome))).collect()))
         });
         turn.await?
     }

@@ -9,14 +9,14 @@ use axum::extract::State;
 use kestrel_agency::returns::UsedAccount;
 use kestrel_lattice::Address;
 use kestrel_node::Device;
-use kestrel_node::api::{Problem, await_witness, minute};
+use kestrel_node::api::{Problem, await_witness};
 use kestrel_store::Folder;
 use kestrel_wallet::Refusal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::exports::may_export;
-use super::{Console, refuse};
+use super::{Console, days, refuse};
 
 const MOST_LISTED: usize = 100;
 
@@ -103,7 +103,8 @@ pub(super) async fn give_back(
         if used.balance() == 0 && used.was_returned_to(&device.agency_record()?, &heir) {
             return Ok(None);
         }
-        let order = used.order(heir, minute()).filter(|named| named.order.amount.cents() == request.cents);
+        let order =
+            used.order(heir, days::sure_minute(device)?).filter(|named| named.order.amount.cents() == request.cents);
         let order = order.ok_or_else(|| refuse("its balance has changed: look at the list again", "owed-changed"))?;
         require_payable(device, &heir)?;
         Ok::<_, Problem>(device.pay_named(&[order])?.last)

@@ -72,7 +72,7 @@ pub(super) async fn report(
     let mut judge = Judge::new(&console, programme, (&round.confirmed, false), grants).await?;
     let mut states = BTreeMap::new();
     while let Some(slice) = judge
-        .next_slice(&console, |record, outcome| match outcome {
+        .next_slice(&console, |record, _, outcome| match outcome {
             Outcome::Paid(payment) => Ok(PaidGrant::of(record, &payment)),
             unpaid => Err(unpaid.faults().first().copied()),
         })

@@ -1,9 +1,10 @@
 //! What the device must know of the books, since it decides every send of the agency's, and signs lost grants again by itself.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use kestrel_agency::books::{Books, Error};
+use kestrel_agency::grants::Fault;
 use kestrel_lattice::Address;
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
@@ -12,20 +13,41 @@ use kestrel_wallet::lost_phones::{LostPhones, Report};
 
 use super::{Console, has_history};
 
-/// The register's duplicates, and the phones that are reported lost.
-struct Register {
-    twins: BTreeMap<Address, Vec<Address>>,
+/// What a round needs of the register.
+#[derive(Clone, Default)]
+pub(super) struct Register {
+    pub twins: Arc<BTreeMap<Address, Vec<Address>>>,
+    pub held_back: Arc<BTreeMap<Address, Fault>>,
+    /// How many closings it takes into account, since those can change a household's status.
+    pub closings: usize,
+}
+
+/// The latest reading of it. It is replaced and read on the device's thread, so no change falls between a check and a signature.
+#[derive(Clone, Default)]
+pub(super) struct SharedRegister(Arc<Mutex<Register>>);
+
+impl SharedRegister {
+    pub fn get(&self) -> Register {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// That, and the phones that are reported lost.
+struct Reading {
+    register: Register,
     lost_phones: LostPhones,
 }
 
-impl Register {
-    fn read(books: &Books, recorded: &[Report]) -> Result<Self, Error> {
-        Ok(Self { twins: books.twins()?, lost_phones: books.lost_phones(recorded)? })
+impl Reading {
+    fn of(books: &Books, recorded: &[Report], closings: usize) -> Result<Self, Error> {
+        let register = Register { twins: Arc::new(books.twins()?), held_back: Arc::new(books.held_back()?), closings };
+        Ok(Self { register, lost_phones: books.lost_phones(recorded)? })
     }
 
-    fn tell(self, device: &mut Device<Folder>) {
-        device.set_twins(self.twins);
+    fn tell(self, device: &mut Device<Folder>, shared: &SharedRegister) {
+        device.set_twins(BTreeMap::clone(&self.register.twins));
         device.set_lost_phones(self.lost_phones);
+        *shared.0.lock().unwrap_or_else(PoisonError::into_inner) = self.register;
     }
 }
 
@@ -39,8 +61,10 @@ impl Console {
     async fn share_register(&self) -> Result<(), Problem> {
         let _sharing = self.sharing.lock().await;
         let recorded = self.handle.with(|device| device.recorded_lost_phones()).await?;
-        let register = self.office.books(move |books, _| Register::read(books, &recorded)).await?;
-        Ok(self.handle.with(move |device| register.tell(device)).await?)
+        let closings = self.recorded_closings.lock().await.as_ref().map_or(0, BTreeMap::len);
+        let reading = self.office.books(move |books, _| Reading::of(books, &recorded, closings)).await?;
+        let shared = self.register.clone();
+        Ok(self.handle.with(move |device| reading.tell(device, &shared)).await?)
     }
 
     /// The same before a payment is planned, when the register may lack the latest closings.
@@ -65,10 +89,11 @@ impl Console {
 pub(super) fn share_books_at_start(console: Arc<Console>) {
     std::thread::spawn(move || {
         let _sharing = console.sharing.blocking_lock();
-        let read = console.office.if_readable(|books| Ok((Register::read(books, &[])?, books.bank_files()?)));
-        let Some((register, files)) = read else { return };
+        let read = console.office.if_readable(|books| Ok((Reading::of(books, &[], 0)?, books.bank_files()?)));
+        let Some((reading, files)) = read else { return };
+        let shared = console.register.clone();
         _ = console.handle.blocking_with(move |device| {
-            register.tell(device);
+            reading.tell(device, &shared);
             device.set_bank_files(files);
         });
     });

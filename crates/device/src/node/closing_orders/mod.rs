@@ -12,6 +12,7 @@ mod files;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_lattice::{
     Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, SecretKey, Unclosable,
@@ -42,7 +43,7 @@ pub enum ClosingState {
     NoUplink,
     /// The ledger has the order, and has closed as many accounts in the last day as it may.
     OverQuota,
-    /// The order has lapsed, or its heir has been closed. It must be given again.
+    /// The order has lapsed, its heir has been closed, or it is a recall from before the end of cashing out. It must be given again.
     Lapsed,
     /// It is a recall, and the account has been used or paid since. It stays open.
     InUse,
@@ -103,6 +104,8 @@ struct Link {
     /// What the ledger has last said on it.
     is_over_quota: bool,
     held: Arc<BTreeMap<Address, HeldOrder>>,
+    /// The ledger's calendar in minutes since 1970, and when it said so.
+    calendar: Option<(u32, Duration)>,
     /// On the ledger, the recalls that it has asked the agency's node to give again.
     queried: BTreeMap<Address, ClosingInstruction>,
     /// Those questions go together, since each answer reads every unclaimed send.
@@ -172,6 +175,11 @@ impl ClosingOrders {
             (ClosingMessage::OverQuota(is_over_quota), false) => {
                 self.links.entry(peer).and_modify(|link| link.is_over_quota = is_over_quota);
             }
+            (ClosingMessage::Calendar(minute), false)
+                if cx.neighbours.get(&peer).is_some_and(|it| it.key == *role.network().ledger()) =>
+            {
+                self.links.entry(peer).or_default().calendar = Some((minute, cx.clock.now()));
+            }
             _ => {}
         }
         Ok(())
@@ -226,14 +234,14 @@ impl ClosingOrders {
         is_saved
     }
 
-    fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
+    fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>, minute: Option<u32>) {
         let AnyRole::Full(full) = role else { return };
         self.links.retain(|peer, _| cx.neighbours.contains_key(peer));
         if let Some(report) = full.settlement() {
             let agencies =
                 cx.neighbours.iter().filter(|(peer, it)| it.key == *role.network().agency() && !peer.is_circuit());
             for peer in Vec::from_iter(agencies.map(|(peer, _)| *peer)) {
-                self.links.entry(peer).or_default().tell_agency(cx, peer, report);
+                self.links.entry(peer).or_default().tell_agency(cx, peer, report, minute);
             }
             return;
         }
@@ -334,7 +342,19 @@ impl Link {
     }
 
     /// Sends what has changed in the ledger's report.
-    fn tell_agency<D>(&mut self, cx: &mut Context<D>, peer: Peer, report: &crate::SettlementReport) {
+    fn tell_agency<D>(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        report: &crate::SettlementReport,
+        minute: Option<u32>,
+    ) {
+        if let Some(minute) = minute
+            && self.calendar_at(cx.clock.now()).is_none_or(|expected| expected.abs_diff(minute) > 1)
+        {
+            self.calendar = Some((minute, cx.clock.now()));
+            cx.send(peer, Message::Closing(ClosingMessage::Calendar(minute)));
+        }
         if !Arc::ptr_eq(&self.held, &report.closing_orders) {
             let changed =
                 report.closing_orders.values().filter(|it| self.held.get(&it.instruction.account) != Some(it));
@@ -350,6 +370,12 @@ impl Link {
             self.is_over_quota = report.is_over_quota;
             cx.send(peer, Message::Closing(ClosingMessage::OverQuota(report.is_over_quota)));
         }
+    }
+
+    /// What the agency's node takes the ledger's calendar to show.
+    fn calendar_at(&self, now: Duration) -> Option<u32> {
+        let (minute, said_at) = self.calendar?;
+        Some(minute.saturating_add((now.saturating_sub(said_at).as_secs() / 60) as u32))
     }
 
     /// On the agency's node, whether the ledger has recorded this order.
@@ -388,7 +414,7 @@ impl<D: Disk> Node<D> {
     }
 
     pub(crate) fn poll_closing_orders(&mut self, cx: &mut Context<D>, owner: Option<&kestrel_wallet::Owner>) {
-        self.closing_orders.poll(&self.role, cx);
+        self.closing_orders.poll(&self.role, cx, self.notices.clock);
         if let Some(owner) = owner {
             self.ask_for_closing_orders(cx, owner.has_lost_chain());
         }
@@ -416,7 +442,32 @@ impl<D: Disk> Node<D> {
     pub fn closing(&self, account: &Address) -> Option<(Address, ClosingState)> {
         let lattice = self.lattice_if_full()?;
         let is_outdated = !lattice.outdated_recalls(self.closing_orders.orders.get(account)).is_empty();
-        self.closing_orders.state(lattice, account, is_outdated)
+        self.closing_state(lattice, account, is_outdated)
+    }
+
+    fn closing_state(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        account: &Address,
+        is_outdated: bool,
+    ) -> Option<(Address, ClosingState)> {
+        let (heir, state) = self.closing_orders.state(lattice, account, is_outdated)?;
+        let order = self.closing_orders.orders.get(account);
+        let is_early = order.is_some_and(|order| order.is_early_recall(self.end_of_cashing_out()));
+        if is_early && !matches!(state, ClosingState::Closed | ClosingState::InUse) {
+            return Some((heir, ClosingState::Lapsed));
+        }
+        Some((heir, state))
+    }
+
+    /// The minute in which the notice's last day for cashing out ends.
+    pub fn end_of_cashing_out(&self) -> Option<u32> {
+        Some(self.notice()?.terms().last_cash_out_day?.ends)
+    }
+
+    /// On the agency's node, the calendar of a ledger that it is linked to, in minutes since 1970.
+    pub fn ledger_calendar(&self, cx: &Context<D>) -> Option<u32> {
+        self.closing_orders.links.values().find_map(|link| link.calendar_at(cx.clock.now()))
     }
 
     /// The same for every account that this node has ordered closed, and that is still open.
@@ -424,7 +475,7 @@ impl<D: Disk> Node<D> {
         let Some(lattice) = self.lattice_if_full() else { return BTreeMap::new() };
         let (orders, outdated) = (&self.closing_orders, self.closing_orders.outdated(lattice));
         let open = orders.orders.keys().filter(|account| !lattice.is_closed(account));
-        open.filter_map(|account| Some((*account, orders.state(lattice, account, outdated.contains(account))?)))
+        open.filter_map(|account| Some((*account, self.closing_state(lattice, account, outdated.contains(account))?)))
             .collect()
     }
 

@@ -107,6 +107,11 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
 
 /// Account 2 has not collected its grant, and has paid a cent on a side that comes in reach only afterwards.
 fn examine_a_recall(api: &mut Examiner, town: &mut Town, agency: &str, heir: &str) {
+    api.post("recalls", json!({ "before": 1, "accounts": [], "cents": 0 }), 422);
+    let yesterday = &kestrel_agency::spreadsheet::date(u64::from(kestrel_node::api::minute() - 24 * 60) * 60)[..10];
+    let notice =
+        json!({ "currency": "KES", "time_zone": "UTC", "last_selling_day": yesterday, "last_cash_out_day": yesterday });
+    api.put("notice", notice, 200);
     let recall = api.post("recalls/check", json!({ "before": u32::MAX }), 200)["next"].take();
     let account = api.post("recalls", recall, 200)["accounts"][0].take();
     PATIENCE.until(|| api.get("closings", 200)["closings"][0]["forwarded"] == 6);

@@ -755,15 +755,22 @@ ending-title = End a programme
 balances-mean = Give people time to spend, and stalls time to cash out. Then save what every account still holds.
 balances = Closing balances
 recall-days = Days that a grant must have waited
-recall-means = Only an account that has never been used gives its grants back. It is closed for good.
+recall-means = Only an account that has never been used gives its grants back. It is closed for good. The ledger takes back 100 a day, unless its operator allows more.
 recall-check = Find uncollected grants
 recall-none = There is nothing to take back.
-recall-found = Unused accounts: { $count }. Their grants: { $amount }. The ledger closes 200 a day, unless its operator allows more.
+recall-found = Unused accounts: { $count }. Their grants: { $amount }. Phones that are reported lost are left out.
+recall-too-early = Their owners may be using them in a valley that is cut off. They can be taken back once the notice’s last day for cashing out is over.
+close-is-lost = This account looks unused, but may be in use in a valley that is cut off. Close it only if its owner has reported the phone lost. Is it reported lost?
+field-reported_lost = Its phone is reported lost
+column-overrides = Paid despite
 recall = Take back { $amount }
 recall-confirm = Close these accounts for good, and take back { $amount }? Accounts: { $count }. Be sure that none is in a valley that is still cut off.
 recalled = Ordered closed: { $count }. { $amount } comes back to the reserve.
 problem-grants-changed = These accounts have been granted more meanwhile. Check again.
 problem-orders-wait = The ledger must be in reach, and first carry out the orders that wait.
+problem-too-early = Nothing was closed. An unused account is closed to the agency only after the notice’s last day for cashing out, or if its phone is reported lost.
+problem-heir-stopped = Nothing was closed. The heir’s own phone is reported lost or is to be closed. Name the phone that replaces it.
+problem-date-in-doubt = This computer’s date or time does not fit the ledger’s. Set both right, and try again.
 
 ## Staff
 

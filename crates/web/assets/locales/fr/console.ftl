@@ -755,15 +755,22 @@ ending-title = Clore un programme
 balances-mean = Laissez aux gens le temps de dépenser, et aux commerces celui d’encaisser. Enregistrez ensuite ce que chaque compte détient encore.
 balances = Soldes de clôture
 recall-days = Jours d’attente minimum d’une aide
-recall-means = Seul un compte jamais utilisé rend ses aides. Il est fermé définitivement.
+recall-means = Seul un compte jamais utilisé rend ses aides. Il est fermé définitivement. Le grand livre en reprend 100 par jour, sauf si son opérateur en permet plus.
 recall-check = Chercher les aides non retirées
 recall-none = Il n’y a rien à reprendre.
-recall-found = Comptes inutilisés : { $count }. Leurs aides : { $amount }. Le grand livre en ferme 200 par jour, sauf si son opérateur en permet plus.
+recall-found = Comptes inutilisés : { $count }. Leurs aides : { $amount }. Les téléphones déclarés perdus sont exclus.
+recall-too-early = Leurs titulaires les utilisent peut-être dans une vallée isolée. Elles pourront être reprises après le dernier jour d’encaissement fixé dans l’avis.
+close-is-lost = Ce compte semble inutilisé, mais sert peut-être dans une vallée isolée. Ne le fermez que si son titulaire a déclaré le téléphone perdu. Est-il déclaré perdu ?
+field-reported_lost = Son téléphone est déclaré perdu
+column-overrides = Payé malgré
 recall = Reprendre { $amount }
 recall-confirm = Fermer définitivement ces comptes et reprendre { $amount } ? Comptes : { $count }. Assurez-vous qu’aucun n’est dans une vallée encore isolée.
 recalled = Fermetures ordonnées : { $count }. { $amount } reviennent à la réserve.
 problem-grants-changed = Ces comptes ont reçu d’autres aides entre-temps. Vérifiez de nouveau.
 problem-orders-wait = Le grand livre doit être joignable, et exécuter d’abord les ordres en attente.
+problem-too-early = Rien n’a été fermé. Un compte inutilisé n’est fermé au profit de l’agence qu’après le dernier jour d’encaissement fixé dans l’avis, ou si son téléphone est déclaré perdu.
+problem-heir-stopped = Rien n’a été fermé. Le téléphone de l’héritier est lui-même déclaré perdu ou doit être fermé. Indiquez celui qui le remplace.
+problem-date-in-doubt = La date ou l’heure de cet ordinateur ne correspond pas à celle du grand livre. Réglez les deux, puis réessayez.
 
 ## Staff
 

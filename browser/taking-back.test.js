@@ -1,0 +1,69 @@
+// Taking grants back neither delays the stopping of a stolen phone nor takes a replaced phone's money.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { Office, agree, click } from "./office.js";
+import { sees, until } from "./rig.js";
+
+/** Enrols a household at the agency's own desk, and returns its address. */
+async function enrol(office, key, household) {
+  office.rig.run(`key new --key ${key}.key`);
+  const applicant = { key: office.rig.run(`key public --key ${key}.key`), household: { members: 1, ...household } };
+  return (await office.agency.call("enrolments", applicant)).address;
+}
+
+/** A programme that has ended, with so many households that never collected 1.00. */
+async function ended(t, households) {
+  const office = await new Office(t).install();
+  for (let number = 0; number < households; number++) await enrol(office, `absent${number}`, { name: `Absent ${number}`, id_number: `7000${number}` });
+  await office.mint("1000", "Appeal");
+  await sees(office.desk, ".mint .note", "Minted");
+  await office.checkRound("June", "1", "0");
+  await click(office.desk, /^Pay /);
+  await sees(office.desk, ".grants .note.good");
+  await office.endCashingOut();
+  await until(async () => (await office.agency.call("recalls/check", { before: 2 ** 40 })).accounts === households);
+  return office;
+}
+
+async function find(desk) {
+  await click(desk, "Reports");
+  await desk.getByLabel("Days that a grant").fill("0");
+  await click(desk, "Find uncollected grants");
+  await sees(desk, ".ending button.main");
+}
+
+describe("taking grants back", { concurrency: 2 }, () => {
+  test("a stolen phone is stopped on a day when 200 grants are taken back", async (t) => {
+    const office = await ended(t, 200);
+    const { desk, agency } = office;
+    for (const round of [1, 2]) {
+      await find(desk);
+      agree(desk);
+      await click(desk, /^Take back/);
+      await sees(desk, ".ending .note.good", "Ordered closed");
+      await until(async () => {
+        const { closed, closings } = await agency.call("closings");
+        return closed === 100 && (round === 1 || closings[0].state === "over-quota");
+      });
+    }
+    const [stolen, heir] = [await enrol(office, "stolen", { name: "Amal" }), await enrol(office, "heir", { name: "Badr" })];
+    await click(desk, "Close accounts");
+    await desk.locator(".close input[name=account]").fill(stolen);
+    await desk.locator(".close input[name=heir]").fill(heir);
+    await desk.locator(".close select").selectOption("other");
+    agree(desk);
+    await desk.locator(".close form button").click();
+    await sees(desk, ".close .note.good");
+    assert.equal((await agency.call("closings")).closed, 101);
+  });
+
+  test("a replaced phone is left out, and the others are named", async (t) => {
+    const office = await ended(t, 2);
+    await enrol(office, "new", { name: "Absent 0", id_number: "70000", lost_phone: true });
+    await find(office.desk);
+    await sees(office.desk, ".ending tr", "Absent 1");
+    await sees(office.desk, ".ending button.main", /1\.00/);
+    assert.doesNotMatch(await office.desk.locator(".ending").innerText(), /Absent 0/);
+  });
+});
