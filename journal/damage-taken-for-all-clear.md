@@ -34,6 +34,7 @@ The same mistake was in the count of wrong PINs, `KEY.callers`, the page's stora
 ## A damaged safety file was read as empty
 **Found by** that review. One flipped byte in `disputes.log` let a stall accept disputed money. After a full disk and a restart, later payments from a backlog's accounts were not doubted either.
 
-**Fix.** [The table of damage](../docs/disk-format.md#damage) says what each file's loss leads to. Lost disputes put later payments in doubt too, which costs sales until the node has caught up with a peer.
+**Fix.** [The table of damage](../docs/disk-format.md#damage) says what each file's loss leads to. Lost disputes put later payments in doubt too, which costs sales until the node has caught up with a peer, or its owner overrules.
 
-**Tests.** `damage_ends_no_dispute`, `damage_ends_no_warning_of_a_stand_in`, and `later_payments_are_doubted_too_after_a_full_disk_has_refused_a_dispute`.
+**Tests.** `damage_ends_no_dispute`, `damage_ends_no_warning_of_a_stand_in`, `later_payments_are_doubted_too_after_a_full_disk_has_refused_a_dispute`,
+`gateway_whose_roster_is_damaged_gives_no_answer_until_it_has_one_again` and `damage_ends_no_wait_of_an_old_disk`.

@@ -153,7 +153,12 @@ impl<T: Serialize + DeserializeOwned, F: File> ListFile<T, F> {
         match read_records(disk, name) {
             Ok(None) => Stored::Absent,
             Ok(Some(records)) if records.after_damage.is_some() => damaged(name, Some(records.into_readable())),
-            Ok(Some(records)) => Stored::Value(records.sound),
+            Ok(Some(records)) => {
+                if records.dropped_bytes > 0 {
+                    tracing::warn!(file = name, "a file's end is torn, as by a crash, and its last record is lost");
+                }
+                Stored::Value(records.sound)
+            }
             Err(error) => unreadable(name, &error),
         }
     }

@@ -177,6 +177,7 @@ forward! {
     fn readiness(&self) -> Option<Readiness> = wallet(node);
     fn has_met_peer(&self) -> bool = wallet();
     fn can_overrule(&self) -> bool = wallet(node, cx);
+    fn can_give_up_disputes(&self) -> bool = wallet(node);
     fn overrule_wait(&mut self) -> io::Result<bool> = wallet(node, cx);
 
     // node/closing_orders
@@ -243,6 +244,7 @@ forward! {
     fn keep_for_payee(&self, id: BlockId) -> Option<Keep> = node(cx);
     fn checkpoint_if_cut_off(&self) -> Option<u64> = node(cx);
     fn balance_checkpoint(&self) -> u64 = node();
+    fn has_lost_disputes(&self) -> bool = node();
     fn is_balance_stale(&self) -> bool = node(cx);
     fn is_look_up_stalled(&self, payee: &Address) -> bool = node(cx);
     fn is_payee_checked(&self, payee: &Address) -> bool = node(cx);

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::Address;
-use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Stored, ValueFile};
 use kestrel_sync::{Peer, Timer, session};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -226,7 +226,7 @@ impl<D: Disk> Node<D> {
             }
         }
         for peer in new_links {
-            let kept = self.read_for_ledger(cx, ROSTER_FILE);
+            let kept = self.read_for_ledger(cx, ROSTER_FILE).readable();
             cx.send(peer, GatewayMessage::KeptRoster(kept));
         }
         for roster in rosters {
@@ -237,7 +237,10 @@ impl<D: Disk> Node<D> {
         }
         let has_use_for_list = !unsaved.is_empty() || questions.iter().any(|(_, with_list)| *with_list);
         let list = if has_use_for_list { self.update_list(cx, unsaved) } else { GatewayList::new() };
-        let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed(cx)) };
+        if questions.is_empty() || self.has_lost_evidence(cx) {
+            return;
+        }
+        let highest = self.highest_held().max(self.highest_relayed(cx));
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
             let certificate = if with_list { self.full().and_then(Full::certificate) } else { None };
@@ -252,8 +255,15 @@ impl<D: Disk> Node<D> {
         root.max(pending).max(lattice.last_checkpoint().0)
     }
 
+    /// An answer would say that it has no roster, or has relayed no later checkpoint. So the ledger waits for this gateway
+    /// as for one that is cut off, until it has sent the roster or a number again, or its operator overrules.
+    fn has_lost_evidence(&self, cx: &mut Context<D>) -> bool {
+        self.read_for_ledger::<u64>(cx, RELAYED_FILE).is_damaged()
+            || self.read_for_ledger::<EncodedRoster>(cx, ROSTER_FILE).is_damaged()
+    }
+
     fn highest_relayed(&self, cx: &mut Context<D>) -> u64 {
-        self.read_for_ledger(cx, RELAYED_FILE).unwrap_or(0)
+        self.read_for_ledger(cx, RELAYED_FILE).readable().unwrap_or(0)
     }
 
     /// If the disk is full it says nothing, and the ledger asks again.
@@ -265,50 +275,35 @@ impl<D: Disk> Node<D> {
 
     /// A ledger on an old disk may give an earlier roster than the one that is kept.
     fn keep_roster(&self, cx: &mut Context<D>, roster: &EncodedRoster) {
-        let kept = self.read_for_ledger::<EncodedRoster>(cx, ROSTER_FILE);
+        let kept = self.read_for_ledger::<EncodedRoster>(cx, ROSTER_FILE).readable();
         if kept.is_none_or(|kept| kept.serial < roster.serial) && !self.save_for_ledger(cx, ROSTER_FILE, roster) {
             tracing::error!("cannot save the roster of the ledger's notaries");
         }
     }
 
     /// What a file holds for the present ledger key.
-    fn read_for_ledger<T: Serialize + DeserializeOwned>(&self, cx: &mut Context<D>, file: &str) -> Option<T> {
+    fn read_for_ledger<T: DeserializeOwned>(&self, cx: &mut Context<D>, file: &str) -> Stored<T> {
         let ledger = self.role.network().ledger().address();
-        let records = RecordLog::read::<(Address, T)>(&mut cx.disk, file).ok()?.sound;
-        records.into_iter().find(|(key, _)| *key == ledger).map(|(_, value)| value)
-    }
-
-    /// Replaces that, and says whether the new value is durable.
-    fn save_for_ledger<T: Serialize + DeserializeOwned>(&self, cx: &mut Context<D>, file: &str, value: &T) -> bool {
-        let record = (self.role.network().ledger().address(), value);
-        let opened = RecordLog::open::<(Address, T)>(&mut cx.disk, file.into());
-        match opened.map(|(mut log, _)| log.replace(&mut cx.disk, &[record])) {
-            Ok(Ok(())) => true,
-            Ok(Err(ReplaceError::Fatal(error))) => {
-                cx.note_sync(Err(error));
-                false
-            }
-            _ => false,
+        match ValueFile::<(Address, T)>::named(file).read(&mut cx.disk) {
+            Stored::Value((key, _)) if key != ledger => Stored::Absent,
+            stored => stored.map(|(_, value)| value),
         }
     }
 
+    /// Replaces that, and says whether the new value is durable.
+    fn save_for_ledger(&self, cx: &mut Context<D>, file: &str, value: &impl Serialize) -> bool {
+        let written = ValueFile::named(file).write(&mut cx.disk, &(self.role.network().ledger().address(), value));
+        cx.note_written(written)
+    }
+
     /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.
+    /// The ledger sends all of its list on each link, which repairs a damaged copy.
     fn update_list(&self, cx: &mut Context<D>, entries: GatewayList) -> GatewayList {
-        let ledger = self.role.network().ledger().address();
-        let (mut log, records) = match RecordLog::open::<(Address, GatewayList)>(&mut cx.disk, GATEWAYS_FILE.into()) {
-            Ok(opened) => opened,
-            Err(error) => {
-                tracing::error!("cannot read the list of the ledger's gateways: {error}");
-                return entries;
-            }
-        };
-        let saved = records.into_iter().find(|(key, _)| *key == ledger).map(|(_, list)| list).unwrap_or_default();
+        let saved: GatewayList = self.read_for_ledger(cx, GATEWAYS_FILE).readable().unwrap_or_default();
         let mut list = saved.clone();
         merge(&mut list, entries);
-        if list != saved
-            && let Err(error) = log.replace(&mut cx.disk, &[(ledger, &list)])
-        {
-            tracing::error!("cannot save the list of the ledger's gateways: {error}");
+        if list != saved && !self.save_for_ledger(cx, GATEWAYS_FILE, &list) {
+            tracing::error!("cannot save the list of the ledger's gateways");
         }
         list
     }

@@ -283,6 +283,33 @@ fn later_payments_are_doubted_too_after_a_full_disk_has_refused_a_dispute() {
     }
 }
 
+#[test]
+fn owner_or_a_checkpoint_ends_the_doubt_of_new_sales_after_lost_disputes() {
+    for overrules in [true, false] {
+        let (mut mesh, send) = dispute_that_a_full_disk_has_refused();
+        mesh.cut_power(NODE);
+        mesh.join(NODE, PAYER);
+        mesh.within(60, |mesh| mesh[NODE].has_lost_disputes() && mesh[NODE].can_overrule());
+        if overrules {
+            assert!(mesh[NODE].overrule_wait().unwrap());
+        } else {
+            mesh.stop_meddling();
+            mesh.chain(&[TOWN, LEDGER, NODE]);
+            mesh.within(200, |mesh| !mesh[NODE].has_lost_disputes());
+            mesh.wait(5);
+        }
+        mesh.cut_power(NODE);
+        assert!(!mesh[NODE].has_lost_disputes() && !mesh[NODE].can_overrule());
+        if overrules {
+            mesh.join(NODE, PAYER);
+            mesh.wait(10);
+            let later = mesh.pay(PAYER, NODE, 48);
+            mesh.within(100, |mesh| is_accepted(mesh, NODE, &later));
+            assert!(!is_accepted(&mut mesh, NODE, &send));
+        }
+    }
+}
+
 /// The bundle stalls, and its blocks come by another way (seed 8420074301).
 #[test]
 fn a_dispute_ends_with_its_blocks_though_their_bundle_is_still_awaited() {

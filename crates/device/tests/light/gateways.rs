@@ -66,6 +66,31 @@ fn a_gateway_shows_its_roster_to_a_ledger_that_signs_and_keeps_it_until_the_sett
 }
 
 #[test]
+fn gateway_whose_roster_is_damaged_gives_no_answer_until_it_has_one_again() {
+    for kinds in ["LG", "Ll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        let give_roster = |mesh: &mut Mesh| {
+            let roster = Some(EncodedRoster { serial: 1, bytes: vec![1; 300] }.into());
+            mesh[LEDGER].set_settlement(SettlementReport { roster, ..SettlementState::Signing.into() });
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(2);
+            mesh.cut_off(LEDGER);
+        };
+        give_roster(&mut mesh);
+        let disk = mesh.backup(GATEWAY);
+        disk.tamper(|name, bytes, _| bytes.truncate(if name == "roster.log" { 100 } else { usize::MAX }));
+        mesh.start_from(GATEWAY, disk);
+        mesh[LEDGER].set_settlement(SettlementState::Listening);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.throughout(30, |mesh| mesh[LEDGER].linked_gateways().all(|(_, answer)| answer.is_none()));
+        mesh.cut_off(LEDGER);
+        give_roster(&mut mesh);
+        answer_of(&mut mesh, GATEWAY);
+    }
+}
+
+#[test]
 fn only_a_certified_gateway_answers_as_one() {
     for (kinds, is_certified) in [("LG", true), ("LF", false), ("Ll", false)] {
         assert_eq!(answer_of(&mut Mesh::new(kinds), GATEWAY).is_certified, is_certified, "{kinds}");

@@ -60,6 +60,21 @@ fn her_balance_waits_for_the_send_even_across_a_restart() {
     }
 }
 
+#[test]
+fn damage_ends_no_wait_of_an_old_disk() {
+    for kinds in ["LGFll", "LGlll"] {
+        let (mut mesh, income) = get_claim_back(kinds, false);
+        assert!(mesh[OWNER].keep_all());
+        let disk = mesh.backup(OWNER);
+        disk.tamper(|name, bytes, _| bytes.truncate(if name.starts_with("old-disk-") { 20 } else { usize::MAX }));
+        mesh.start_from(OWNER, disk);
+        mesh.join(OWNER, WITNESS);
+        mesh.throughout(200, |mesh| denies_nothing(mesh, &income));
+        assert!(!mesh[OWNER].has_compared() && mesh[OWNER].overrule_wait().unwrap(), "{kinds}");
+        mesh.within(5, |mesh| mesh[OWNER].has_compared());
+    }
+}
+
 /// The disk is older than her settled blocks, so what her witness gives back leaves a gap in her chain.
 #[test]
 fn her_balance_waits_if_she_restarts_while_her_returned_chain_has_a_gap() {

@@ -186,6 +186,11 @@ pub(super) fn status(status: &Value) -> String {
         None if status["can_overrule"] == true && status["waits_for"] == "neighbours" => {
             "may not sign until a certified node has answered, or its owner runs `kestrel overrule`".into()
         }
+        None if status["has_lost_disputes"] == true && status["may_sign"] == true => {
+            "has lost its record of disputed money; provisional payments are risky until it has caught up with a peer, \
+             or its owner runs `kestrel overrule`"
+                .into()
+        }
         None if status["can_overrule"] == true && status["may_sign"] == true => {
             "lacks news of its owner's payments; it tells no balance until it has that, or she runs `kestrel overrule`".into()
         }

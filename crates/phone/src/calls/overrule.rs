@@ -46,7 +46,11 @@ impl Phone {
     pub async fn overrule(&self, shown: Option<String>) -> Result<Option<&'static str>, Error> {
         let overruled = self.handle.with(move |device| {
             let signing_wait = device.readiness().and_then(|readiness| readiness.waits_for());
-            let wait = if device.can_give_up_income() { Some("income") } else { signing_wait };
+            let wait = if device.can_give_up_income() || device.can_give_up_disputes() {
+                Some("income")
+            } else {
+                signing_wait
+            };
             if shown.is_some() && shown.as_deref() != wait {
                 return Ok(None);
             }

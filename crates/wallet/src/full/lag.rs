@@ -66,6 +66,16 @@ impl Lag {
         Self { unresolved, ..Self::default() }
     }
 
+    /// Whether [`Lag::EVERY_BLOCK`] is in doubt.
+    pub fn doubts_every_block(&self) -> bool {
+        self.unresolved == Some(Self::EVERY_BLOCK)
+    }
+
+    /// No block from this one on is in doubt for what has happened so far.
+    pub fn end_doubt_at(&mut self, end: Ref) {
+        self.change_to(Self { unresolved: self.unresolved.map(|(first, old)| (first, old.min(end))), ..*self });
+    }
+
     /// The bundles and checkpoints that it has waited for have come. Returns the blocks that were [in doubt](Lag::in_doubt).
     pub fn resolve(&mut self) -> Option<(Ref, Ref)> {
         let blocks = self.unresolved;

@@ -1,6 +1,7 @@
 //! Keeps a full node's doubts of a backlog on its disk, so that a restart ends none. Its owner's advice goes by them, and so
 //! do its answers to light wallets.
 
+use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
@@ -9,7 +10,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::full::Lag;
 
 use super::Full;
-use crate::Context;
+use crate::{Context, Node};
 
 const FILE: &str = "disputes.log";
 /// This empty file says that the disk had no room for a doubt.
@@ -43,7 +44,7 @@ fn read(disk: &mut impl Disk) -> Stored<(Disputes, InDoubt)> {
 
 impl DoubtsFile {
     /// Gives a lattice the disputes of the last run. If any are lost, every provisional payment is in doubt, later ones too,
-    /// until the node has caught up with a peer.
+    /// until the node has caught up with a peer, or its owner overrules.
     pub fn resume(disk: &mut impl Disk, lattice: &mut Lattice<impl BlockStore>) -> (Self, Lag) {
         let stored = read(disk);
         let has_marker = disk.names().is_ok_and(|names| names.iter().any(|name| name == UNSAVED));
@@ -70,7 +71,23 @@ impl DoubtsFile {
     }
 }
 
+impl<D: Disk> Node<D> {
+    /// Whether it doubts every provisional payment, since damage or a full disk has taken the record of its disputes.
+    pub fn has_lost_disputes(&self) -> bool {
+        self.full().is_some_and(|full| full.lag().doubts_every_block())
+    }
+}
+
 impl<D: Disk> Full<D> {
+    /// The owner goes on without the lost disputes. All blocks must be durable by now.
+    pub(crate) fn overrule_lost_disputes(&mut self, cx: &mut Context<D>) -> io::Result<()> {
+        tracing::warn!("the owner has overruled the wait for the disputes that were lost");
+        self.stop_doubting_later_blocks();
+        self.save_doubts(cx);
+        cx.has_news = true;
+        if self.has_new_doubts() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     fn held_doubts(&self) -> (Option<u64>, InDoubt) {
         // A wait that is running covers every block until the node stops.
         (self.lattice.dispute_revision(), self.lag().in_doubt(Ref(u32::MAX)))

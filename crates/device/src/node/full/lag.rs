@@ -127,6 +127,11 @@ impl<D: Disk> Full<D> {
         self.lag_watch.lag
     }
 
+    /// The payments that it holds stay in doubt, and later ones are judged as usual.
+    pub(super) fn stop_doubting_later_blocks(&mut self) {
+        self.lag_watch.lag.end_doubt_at(Ref(self.lattice.len()));
+    }
+
     /// Call it before the owner may claim in a flush.
     pub(super) fn review_lag(&mut self, cx: &Context<D>) {
         // After an equivocation no checkpoint counts, and every payment is risky in any case.

@@ -2,7 +2,7 @@
 //! come back, and at the next start the disk has those, so none would.
 
 use kestrel_lattice::Address;
-use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_store::{Disk, Stored, ValueFile};
 use kestrel_sync::Timer;
 use serde::{Deserialize, Serialize};
 
@@ -19,22 +19,29 @@ pub(super) struct Record {
 }
 
 /// See the fields of [`super::EarlierFinality`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Roots {
     at_start: u64,
     certified: u64,
     awaited: u64,
 }
 
-fn file_name(owner: &Address) -> String {
-    format!("old-disk-{owner}.log")
+fn file(owner: &Address) -> ValueFile<Record> {
+    ValueFile::named(format!("old-disk-{owner}.log"))
 }
 
 impl<D: Disk> Wallet<D> {
     pub(super) fn read_old_disk_record(&mut self, node: &Node<D>, cx: &mut Context<D>) {
-        let records = RecordLog::read::<Record>(&mut cx.disk, &file_name(&cx.identity.address()));
-        let record = records.ok().and_then(|mut records| records.sound.pop());
-        let (Some(record), Some(account)) = (record, &mut self.account) else { return };
+        let record = match file(&cx.identity.address()).read(&mut cx.disk) {
+            Stored::Absent => return,
+            Stored::Value(record) => record,
+            // Only an old disk has this file, so it waits for all that such a disk can lack.
+            Stored::Damaged(_) => {
+                let ledger = node.role.network().ledger().address();
+                Record { ledger, roots: Some(Roots::default()), awaits_income: true }
+            }
+        };
+        let Some(account) = &mut self.account else { return };
         let earlier = &mut account.earlier_finality;
         earlier.recorded = Some(record);
         if record.awaits_income {
@@ -103,19 +110,12 @@ impl<D: Disk> Wallet<D> {
         if may_end_wait && !self.keep_all(node, cx) {
             return false;
         }
-        let name = file_name(&cx.identity.address());
+        let file = file(&cx.identity.address());
         let Some(record) = record else {
-            cx.disk.remove(&name);
+            file.remove(&mut cx.disk);
             return true;
         };
-        let Ok((mut log, _)) = RecordLog::open::<Record>(&mut cx.disk, name) else { return false };
-        match log.replace(&mut cx.disk, &[record]) {
-            Ok(()) => true,
-            Err(ReplaceError::Harmless(_)) => false,
-            Err(ReplaceError::Fatal(error)) => {
-                cx.note_sync(Err(error));
-                false
-            }
-        }
+        let written = file.write(&mut cx.disk, &record);
+        cx.note_written(written)
     }
 }
