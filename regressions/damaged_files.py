@@ -128,6 +128,16 @@ def flipped_bit_makes_a_full_stall_bolder(binary: Path, trigger: bool) -> tuple[
 
 
 @case
+def flipped_bit_makes_a_gateway_bolder(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return sweep(binary, trigger, "Gs", flip)
+
+
+@case
+def flipped_bit_makes_the_agencys_node_bolder(binary: Path, trigger: bool) -> tuple[bool, str]:
+    return sweep(binary, trigger, "A", flip)
+
+
+@case
 def short_file_makes_a_light_stall_bolder(binary: Path, trigger: bool) -> tuple[bool, str]:
     return sweep(binary, trigger, "s", cut_short)
 
