@@ -51,7 +51,7 @@ function notices() {
     wallet.waiting && note("care", "wait", t("notice-waiting")),
     !wallet.may_sign && wallet.standing !== "closed" && note("care", "wait", t(whyNotReady(wallet))),
     wallet.waits_for === "neighbours" && !wallet.can_overrule && !wallet.peers && h("a.button", { href: to("code") }, t("code-question-offer")),
-    wallet.may_sign && wallet.can_overrule && note("care", "wait", t("notice-missing-income")),
+    wallet.may_sign && wallet.can_overrule && note("care", "wait", t(wallet.money ? "notice-lost-warnings" : "notice-missing-income")),
     wallet.can_overrule && h("a.button", { href: to("overrule") }, t("overrule-offer")),
   ];
 }

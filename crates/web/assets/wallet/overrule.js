@@ -17,11 +17,14 @@ export function overrule(_, { watch, left }) {
       (error) => show(complaint, note("bad", "warning", explain(error))),
     );
   };
-  // An owner who may pay already waits only for her balance, and risks nothing.
+  // An owner who may pay already waits only for her balance, which risks nothing, or else for lost warnings.
   const isForBalance = state.wallet?.may_sign === true;
+  const [title, warning, confirm] = state.wallet?.money
+    ? ["lost-warnings-title", "lost-warnings-warning", "lost-warnings-confirm"]
+    : ["income-title", "income-warning", "income-confirm"];
   // The wallet may begin another wait before her tap arrives, so the request names the one that she has read about.
   let wait;
-  const button = h("button", { hidden: true, onclick }, t(isForBalance ? "income-confirm" : "overrule-confirm"));
+  const button = h("button", { hidden: true, onclick }, t(isForBalance ? confirm : "overrule-confirm"));
   // More of her history may arrive while she reads.
   watch(oneAtATime(async () => {
     show(last, describe((await call("wallet/overrule")).last_known_payment));
@@ -29,9 +32,9 @@ export function overrule(_, { watch, left }) {
     if (!button.hidden) wait = isForBalance ? "income" : state.wallet.waits_for;
   }, left));
   return [
-    heading(t(isForBalance ? "income-title" : "overrule-title")),
+    heading(t(isForBalance ? title : "overrule-title")),
     !isForBalance && last,
-    isForBalance ? note("care", "wait", t("income-warning")) : note("bad", "warning", t("overrule-warning")),
+    isForBalance ? note("care", "wait", t(warning)) : note("bad", "warning", t("overrule-warning")),
     complaint,
     h("a.button.main", { href: to("") }, t("overrule-keep-waiting")),
     button,
