@@ -87,7 +87,7 @@ def lose_a_sale(binary: Path, name: str, mule_has: int) -> tuple[bool, str]:
     """A cut-off stall sells to an honest customer for 90.00, nearly all of which a cheat has also spent in town. Her
     folder goes back, with the guard kept, and she catches up. Her limit is 100.00."""
     links = f"p-m m-{name} p-G m-G {name}-G p'-G h-m h-{name}"
-    with running(binary, links, grants={"m": mule_has + 1}) as mesh:
+    with running(binary, links, grants={"m": mule_has + 2}) as mesh:
         stall, honest, gateway = mesh[f"{name} h G"]
         sale = serve_doomed_sale(mesh, name, mule_has)
         mesh.heal()

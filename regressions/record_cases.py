@@ -73,9 +73,10 @@ def restart_turns_a_maybe_claimed_payment_into_hand_it_over(binary, trigger):
         s.back_up()
         s.ready()
         mesh.cut("F-G")
+        p.pay(mesh.nodes["F"], 1)
         mesh.pass_hours(26)
         need(lambda: "day=" in s.call("request?key=probe&amount=1")["text"], "offer of the day")
-        p.pay(mesh.nodes["F"], 1)  # the first send after a start has the exact minute
+        p.pay(mesh.nodes["F"], 1)  # sends have the exact minute until there is one in a second minute
         payment = p.pay(s, 500, request=ask_for(s, p, "sale", 500))
         need(lambda: till(s, "sale", 500).get("advice") == "accept", "first sale")
         s.restart("old")

@@ -55,7 +55,7 @@ def sell_again(mesh: Mesh, name: str, sale: str) -> tuple[bool, str]:
 @case
 def provisional_loss_of_a_guarded_sale_frees_the_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
     """With the trigger the rejection of the sale that her guard names is not final yet. Her limit is 100.00."""
-    with running(binary, market("fs"), grants={"m": 2}) as mesh:
+    with running(binary, market("fs"), grants={"m": 3}) as mesh:
         return sell_again(mesh, "fs", lose_batched_sale(mesh, "fs", is_final=not trigger))
 
 
@@ -114,7 +114,7 @@ def a_cent_claimed_early_hides_it_on_a_full_stall(binary: Path, trigger: bool) -
 def second_restore_forgets_a_counted_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
     """She is restored with her guard, counts the lost batched sale, and pays somebody. With the trigger the same
     backup is put back again."""
-    with running(binary, market("s"), grants={"m": 1}) as mesh:
+    with running(binary, market("s"), grants={"m": 2}) as mesh:
         sale, (stall, gateway) = serve_doomed_sale(mesh, "s", 0), mesh["s G"]
         mesh.heal()
         gateway.see_final(sale)

@@ -38,10 +38,11 @@ def lose_a_sale_and_a_disk(binary, name, is_batched, disk="empty"):
     with running(binary, f"p-{name} p-G {name}-G p'-G h-p h-{name}") as mesh:
         cheat, copy, stall, honest, gateway = mesh[f"p p' {name} h G"]
         mesh.cut(f"p-G {name}-G")
+        cheat.pay(honest, 1)
         mesh.pass_hours(26 if is_batched else 2)
         if is_batched:
             need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-        cheat.pay(honest, 1)  # the first send after a start has the exact minute
+        cheat.pay(honest, 1)  # sends have the exact minute until there is one in a second minute
         sale = cheat.pay(stall, 9000, request=ask_for(stall, cheat, "sale", 9000))
         need(lambda: till(stall, "sale", 9000).get("advice") == "accept", "sale")
         time.sleep(8)

@@ -19,12 +19,14 @@ def restart_lets_an_old_payment_answer_a_new_request(binary: Path, trigger: bool
     with running(binary, "p-G p'-G s-G p-s p'-s") as mesh:
         cheat, copy, stall = mesh["p p' s"]
         mesh.cut("p-G p'-G s-G p-s p'-s")
-        mesh.pass_hours(25)
+        # Sends have the exact minute until there is one in a second minute.
+        for key in ("first", "second"):
+            mesh.pass_hours(12.5)
+            need(lambda: time.time() % 60 < 45, "start of a minute")
+            with ThreadPoolExecutor() as pool:
+                orders = [pool.submit(it.order, stall, 1, key, until=(201, 202)) for it in (cheat, copy)]
+                assert len({order.result()[1]["id"] for order in orders}) == 1
         need(lambda: "day=" in stall.ask("request?key=probe&amount=1")[1]["text"], "offer of the day")
-        need(lambda: time.time() % 60 < 45, "start of a minute")
-        with ThreadPoolExecutor() as pool:
-            firsts = pool.map(lambda it: it.order(stall, 1, "first", until=(201, 202))[1]["id"], (cheat, copy))
-            assert len(set(firsts)) == 1
         old = sign(cheat, stall, 500, show_request(stall, cheat, "any", 500))
         cheat.stop()
         (cheat.data / f"notes-{cheat.address}.log").unlink()

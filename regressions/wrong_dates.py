@@ -44,11 +44,12 @@ def restored_stall_has_todays_sales_in_tomorrows_takings(binary: Path, trigger: 
     restarts, with the trigger on an empty disk."""
     with running(binary, "p-G s-G p-s") as mesh:
         payer, stall, gateway = mesh["p s G"]
+        payer.pay(gateway, 1)
         mesh.cut("G-L")
         midnight = (int(time.time()) // DAY + 2) * DAY - 6 * 3600
         mesh.pass_hours((midnight + 12 * 3600 - time.time()) / 3600)
         need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-        payer.pay(gateway, 1)  # the first send after a start has the exact minute
+        payer.pay(gateway, 1)  # sends have the exact minute until there is one in a second minute
         sale = payer.pay(stall, 500, request=show_request(stall, payer, "rice", 500))
         assert tills_advice(stall, "rice", 500) == "accept"
         mesh.heal()

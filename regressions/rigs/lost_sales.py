@@ -20,10 +20,11 @@ def back_up_and_cut(mesh: Mesh, name: str, payer: Phone, links: str, is_batched:
     stall.back_up()
     stall.ready()
     mesh.cut(links)
+    payer.pay(other, 1)
     mesh.pass_hours(26 if is_batched else 2)
     if is_batched:
         need(lambda: "day=" in stall.call("request?key=probe&amount=1")["text"], "offer of the day")
-    payer.pay(other, 1)  # the first send after a start has the exact minute
+    payer.pay(other, 1)  # sends have the exact minute until there is one in a second minute
 
 
 def sell_rice(payer: Phone, stall: Phone) -> str:

@@ -61,6 +61,15 @@ pub trait Coder {
         }
         coded
     }
+
+    /// Codes a number of so many bits, all equally likely, from its lowest. `width` is a multiple of 16.
+    fn bits(&mut self, width: u32, value: u64) -> u64 {
+        let mut coded = 0;
+        for shift in (0..width).step_by(16) {
+            coded |= self.below(1 << 16, value >> shift & 0xffff) << shift;
+        }
+        coded
+    }
 }
 
 /// What a writer is to write. A reader has nothing there to look at, and gets a blank.

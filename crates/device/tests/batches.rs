@@ -6,10 +6,10 @@ use kestrel_device::Lookup;
 use kestrel_lattice::{BlockId, Day, Verdict};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Config;
-use kestrel_wallet::Refusal;
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::note::{Note, RequestName};
 use kestrel_wallet::page::{Limit, Row};
+use kestrel_wallet::{Order, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
@@ -30,9 +30,12 @@ fn village(kinds: &str) -> Mesh {
     mesh.wait(5);
     assert_eq!(mesh[STALL].day_to_offer(), None, "a lost disk may have offered the day of the start");
     mesh.wait(WARM_UP_SECONDS);
+    mesh.pay(PAYERS[0], PAYERS[1], 2);
+    mesh.pay(PAYERS[1], PAYERS[0], 2);
+    mesh.wait(3);
     for payer in PAYERS {
-        let first = buy(&mut mesh, payer, 1);
-        assert_eq!(row(&mut mesh, STALL, &first).minute, Some(MINUTE), "the first send after a start is exact");
+        let first = buy_at(&mut mesh, payer, 1, MINUTE + 1);
+        assert_eq!(row(&mut mesh, STALL, &first).minute, Some(MINUTE + 1), "the first send of a later minute is exact");
         assert!(mesh.is_claimed(STALL, &first));
     }
     mesh
@@ -41,7 +44,12 @@ fn village(kinds: &str) -> Mesh {
 /// Pays a new request of the stall's, and waits until the stall counts the money.
 #[track_caller]
 fn buy(mesh: &mut Mesh, payer: usize, cents: u64) -> BlockId {
-    let order = mesh.order(STALL, cents);
+    buy_at(mesh, payer, cents, MINUTE)
+}
+
+#[track_caller]
+fn buy_at(mesh: &mut Mesh, payer: usize, cents: u64, minute: u32) -> BlockId {
+    let order = Order { minute, ..mesh.order(STALL, cents) };
     let name = RequestName::of_key(&order.request.0);
     if let Some(day) = mesh[STALL].day_to_offer() {
         mesh[payer].note_offered_day(order.to, name, day);

@@ -1329,6 +1329,30 @@ fn a_purchase_at_the_same_price_in_the_same_minute_is_paid_after_a_restore() {
     assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two orders are one block");
 }
 
+#[test]
+fn orders_whose_keys_share_their_first_bytes_are_two_payments_after_a_restore() {
+    let mut mesh = Mesh::new("LGFFF");
+    let (first, lost) = buy_in_hamlet(&mut mesh, PRICE);
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    let mut second = first;
+    second.request.0[7] ^= 1;
+    assert_ne!(mesh.submit(PAYER, &second).unwrap(), lost);
+}
+
+#[test]
+fn a_purchase_that_follows_a_true_retry_is_paid_after_a_restore() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (rice, paid) = buy_in_hamlet(&mut mesh, PRICE);
+        let [bread, more_bread] = [(); 2].map(|()| Order { minute: rice.minute, ..mesh.order(STALL, 5) });
+        let lost = mesh.submit(PAYER, &bread).unwrap();
+        mesh.wait(5);
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        assert_eq!(mesh.submit_within(60, PAYER, &rice), Ok(paid), "{kinds}: a true retry is the same block");
+        assert_ne!(mesh.submit(PAYER, &more_bread).unwrap(), lost, "{kinds}");
+    }
+}
+
 /// The agency grants the stall a purchase that the ledger lacks.
 fn grant_for(mesh: &mut Mesh, send: BlockId) {
     let grant = kestrel_lattice::debts::GrantForSend { send, face: PRICE.try_into().unwrap() };

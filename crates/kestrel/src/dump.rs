@@ -162,7 +162,7 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
             Some(Purpose::Upholds(loser)) => format!(",,ruling:{}", text(Some(loser))),
             Some(Purpose::Refunds(sale)) => format!(",,refund:{}", text(Some(sale))),
         };
-        let [tag, due] = [block.body.tag().map(u32::from), block.body.due()]
+        let [tag, due] = [block.body.tag(), block.body.due().map(u64::from)]
             .map(|field| field.map_or(String::new(), |it| it.to_string()));
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));

@@ -40,8 +40,9 @@ pub enum Body {
         minute: u32,
         /// What it is for. An ordinary payment does not say.
         purpose: Option<Box<Purpose>>,
-        /// Sixteen bits of its order's key, so that another order with the same payee and amount is another block.
-        tag: Option<u16>,
+        /// Eight bytes of its order's key, so that another order with the same payee and amount is another block. As bytes
+        /// they fit in a body's padding. [`Body::tag`] gives them as a number.
+        tag: Option<[u8; 8]>,
         /// When a grant that is paid ahead falls due, in minutes since 1970. The rule never uses it.
         due: Option<u32>,
     },
@@ -133,6 +134,7 @@ enum EncodedBody {
         purpose: Box<Purpose>,
     },
     Close(Box<ClosingOrder>),
+    /// Tags had 16 bits up to folder format 11.
     TaggedSend {
         to: Address,
         amount: Amount,
@@ -144,8 +146,14 @@ enum EncodedBody {
         amount: Amount,
         minute: u32,
         purpose: Option<Box<Purpose>>,
-        tag: Option<u16>,
+        tag: Option<u64>,
         due: Option<u32>,
+    },
+    LongTaggedSend {
+        to: Address,
+        amount: Amount,
+        minute: u32,
+        tag: [u8; 8],
     },
 }
 
@@ -158,8 +166,13 @@ impl From<Body> for EncodedBody {
             Body::Send { to, amount, minute, purpose, tag, due } => match (purpose, tag, due) {
                 (None, None, None) => Self::Send { to, amount, minute },
                 (Some(purpose), None, None) => Self::SendWithPurpose { to, amount, minute, purpose },
-                (None, Some(tag), None) => Self::TaggedSend { to, amount, minute, tag: tag.to_le_bytes() },
-                (purpose, tag, due) => Self::AnySend { to, amount, minute, purpose, tag, due },
+                (None, Some([low, high, 0, 0, 0, 0, 0, 0]), None) => {
+                    Self::TaggedSend { to, amount, minute, tag: [low, high] }
+                }
+                (None, Some(tag), None) => Self::LongTaggedSend { to, amount, minute, tag },
+                (purpose, tag, due) => {
+                    Self::AnySend { to, amount, minute, purpose, tag: tag.map(u64::from_le_bytes), due }
+                }
             },
             Body::Receive { source } => Self::Receive { source },
             Body::Close(order) => Self::Close(order),
@@ -178,10 +191,13 @@ impl From<EncodedBody> for Body {
                 Self::Send { to, amount, minute, purpose: Some(purpose), tag: None, due: None }
             }
             EncodedBody::TaggedSend { to, amount, minute, tag } => {
-                Self::send(to, amount, minute).with_tag(Some(u16::from_le_bytes(tag)))
+                Self::send(to, amount, minute).with_tag(Some(u16::from_le_bytes(tag).into()))
+            }
+            EncodedBody::LongTaggedSend { to, amount, minute, tag } => {
+                Self::send(to, amount, minute).with_tag(Some(u64::from_le_bytes(tag)))
             }
             EncodedBody::AnySend { to, amount, minute, purpose, tag, due } => {
-                Self::Send { to, amount, minute, purpose, tag, due }
+                Self::Send { to, amount, minute, purpose, tag: tag.map(u64::to_le_bytes), due }
             }
             EncodedBody::Receive { source } => Self::Receive { source },
             EncodedBody::Close(order) => Self::Close(order),
@@ -204,9 +220,9 @@ impl Body {
     }
 
     /// The same send with this order tag. Any other body stays as it is.
-    pub fn with_tag(mut self, new: Option<u16>) -> Self {
+    pub fn with_tag(mut self, new: Option<u64>) -> Self {
         if let Self::Send { tag, .. } = &mut self {
-            *tag = new;
+            *tag = new.map(u64::to_le_bytes);
         }
         self
     }
@@ -245,8 +261,8 @@ impl Body {
     }
 
     /// Its order tag, if it is a send that has one.
-    pub fn tag(&self) -> Option<u16> {
-        if let Self::Send { tag, .. } = self { *tag } else { None }
+    pub fn tag(&self) -> Option<u64> {
+        if let Self::Send { tag, .. } = self { tag.map(u64::from_le_bytes) } else { None }
     }
 
     /// Its due date, if it is a send that has one.

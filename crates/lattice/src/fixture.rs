@@ -79,7 +79,10 @@ pub fn sends_with_optional_fields(payer: Address, agency: Address, other: BlockI
     let plain = || send(agency, 1);
     vec![
         plain().with_tag(Some(0)),
-        plain().with_tag(Some(u16::MAX)),
+        plain().with_tag(Some(u16::MAX.into())),
+        plain().with_tag(Some(1 << 16)),
+        plain().with_tag(Some(u64::MAX)),
+        plain().with_purpose(Purpose::Refunds(other)).with_tag(Some(u64::MAX)),
         plain().with_due(Some(0)),
         plain().with_due(Some(u32::MAX)),
         plain().with_purpose(Purpose::Refunds(other)),

@@ -193,7 +193,11 @@ impl Network {
             Some(Purpose::Upholds(loser)) => _ = hash_id(hasher.update(b"h"), &loser),
         }
         if let Some(tag) = block.body.tag() {
-            hasher.update(b"t").update(&tag.to_le_bytes());
+            // Tags had 16 bits up to folder format 11, and those blocks keep their hashes.
+            match u16::try_from(tag) {
+                Ok(short) => hasher.update(b"t").update(&short.to_le_bytes()),
+                Err(_) => hasher.update(b"T").update(&tag.to_le_bytes()),
+            };
         }
         if let Some(due) = block.body.due() {
             hasher.update(b"u").update(&due.to_le_bytes());

@@ -61,11 +61,18 @@ enum PackedBody {
     },
     Receive(PackedId),
     Other(Body),
+    /// Tags had 16 bits up to folder format 11.
     TaggedSend {
         to: usize,
         amount: Amount,
         minutes: i64,
         tag: [u8; 2],
+    },
+    LongTaggedSend {
+        to: usize,
+        amount: Amount,
+        minutes: i64,
+        tag: [u8; 8],
     },
 }
 
@@ -139,7 +146,10 @@ impl Packer {
                 let to = self.number(to);
                 match tag {
                     None => PackedBody::Send { to, amount, minutes },
-                    Some(tag) => PackedBody::TaggedSend { to, amount, minutes, tag: tag.to_le_bytes() },
+                    Some([low, high, 0, 0, 0, 0, 0, 0]) => {
+                        PackedBody::TaggedSend { to, amount, minutes, tag: [low, high] }
+                    }
+                    Some(tag) => PackedBody::LongTaggedSend { to, amount, minutes, tag },
                 }
             }
             Body::Receive { source } => PackedBody::Receive(self.id(source)),
@@ -210,7 +220,10 @@ impl PackedEvidence {
                 bodies.push(match body {
                     &PackedBody::Send { to, amount, minutes } => send(to, amount, minutes)?,
                     &PackedBody::TaggedSend { to, amount, minutes, tag } => {
-                        send(to, amount, minutes)?.with_tag(Some(u16::from_le_bytes(tag)))
+                        send(to, amount, minutes)?.with_tag(Some(u16::from_le_bytes(tag).into()))
+                    }
+                    &PackedBody::LongTaggedSend { to, amount, minutes, tag } => {
+                        send(to, amount, minutes)?.with_tag(Some(u64::from_le_bytes(tag)))
                     }
                     PackedBody::Receive(source) => Body::Receive { source: source.draft(accounts)? },
                     PackedBody::Other(body) => body.clone(),

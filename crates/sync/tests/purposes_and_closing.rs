@@ -55,11 +55,11 @@ fn a_round_of_grants_costs_a_bundle_its_name_once() {
 }
 
 /// The size of a bundle of 1,500 sends, each of which `change` gets with its number.
-fn size_of_sends(change: impl Fn(u16, Body) -> Body) -> usize {
+fn size_of_sends(change: impl Fn(u64, Body) -> Body) -> usize {
     let mut town = Town::new(&[0]);
     let (mut reader, payee) = (copy(&town), town.heads[1].account);
     for number in 0..1500 {
-        town.sign(0, change(number, send(payee, 1 + u64::from(number) * 7919 % 1000)));
+        town.sign(0, change(number, send(payee, 1 + number * 7919 % 1000)));
     }
     let bytes = pack(&town.lattice, &reader);
     admit_small(&mut reader, &bytes, 2000).unwrap();
@@ -68,12 +68,14 @@ fn size_of_sends(change: impl Fn(u16, Body) -> Body) -> usize {
 }
 
 #[test]
-fn an_order_tag_costs_a_bundle_under_three_bytes_and_a_round_has_its_due_date_once() {
+fn an_order_tag_costs_a_bundle_under_a_byte_more_than_itself_and_a_round_has_its_due_date_once() {
     let plain = size_of_sends(|_, body| body);
-    let tagged =
-        size_of_sends(|number, body| body.with_tag(Some(number.wrapping_mul(40503)).filter(|tag| tag % 1499 < 100)));
-    let tags = (0..1500u16).filter(|number| number.wrapping_mul(40503) % 1499 < 100).count();
-    assert!(tags > 50 && tagged < plain + 3 * tags, "{tagged} with {tags} tags, against {plain}");
+    let tag_of = |number: u64| Some(number * 40503 % (1 << 16)).filter(|tag| tag % 1499 < 100);
+    let tags = (0..1500).filter_map(tag_of).count();
+    for (high_bits, bytes) in [(0, 2), (1 << 63, 8)] {
+        let tagged = size_of_sends(|number, body| body.with_tag(tag_of(number).map(|tag| high_bits | tag)));
+        assert!(tags > 50 && tagged < plain + (bytes + 1) * tags, "{tagged} with {tags} tags, against {plain}");
+    }
     let dated = size_of_sends(|_, body| body.with_due(Some(30_000_000)));
     assert!(dated <= plain + 16, "{dated} against {plain}");
 }

@@ -28,9 +28,9 @@ pub struct Order {
 }
 
 impl Order {
-    /// The first 16 bits of its key's hash.
-    pub fn tag(&self) -> u16 {
-        u16::from_le_bytes([self.request.0[0], self.request.0[1]])
+    /// The first 64 bits of its key's hash.
+    pub fn tag(&self) -> u64 {
+        u64::from_le_bytes(ShortHash::from(self.request).0)
     }
 }
 

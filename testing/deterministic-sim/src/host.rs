@@ -59,6 +59,8 @@ pub struct Host {
     pub rootless_until: Duration,
     /// Its calendar when the run began, in minutes.
     pub calendar: u64,
+    /// It starts so many minutes behind that, and gains one each second.
+    pub calendar_lag: u64,
     /// How far its clock goes in a hundred seconds.
     rate: u32,
 }
@@ -113,6 +115,7 @@ impl Host {
             is_poor,
             rootless_until: Duration::ZERO,
             calendar: 30_000_000 + random.within(0..=20 * 24 * 60),
+            calendar_lag: 0,
             rate: random.within(90..=110) as u32,
         }
     }
@@ -144,7 +147,8 @@ impl Host {
 
     /// The same, in minutes since 1970.
     pub fn minute(&mut self, now: Duration) -> u32 {
-        (self.calendar + self.clock(now).as_secs() / 60) as u32
+        let lag = self.calendar_lag.saturating_sub(now.as_secs());
+        (self.calendar.saturating_sub(lag) + self.clock(now).as_secs() / 60) as u32
     }
 }
 

@@ -66,6 +66,8 @@ impl World {
             if plan.config.offer_day_after < kestrel_sync::Config::DEFAULT.offer_day_after {
                 // A send is dated by the day only if both calendars show that day. It ends in a minute or two.
                 host.calendar = u64::from(kestrel_lattice::Day(20_833).minute_in_send()) - host.calendar % 2;
+                // Before that its payer must have paid in two different minutes.
+                host.calendar_lag = 60;
             }
             host
         };

@@ -3,8 +3,8 @@
 //! Every wallet starts with the trace's first row. A payment that is received answers a request of its payee's. So a day later, on a
 //! side that is cut off, it is dated by the day and claimed in a batch, unless it is its payer's first on that side.
 //!
-//! Each payer restarts once in three days, at an hour of its own. Its next send has the exact minute and an order's tag. The day that
-//! a stall lets pass after a start, before it offers the day again, is left out: `--exact-minutes` shows the most that this costs.
+//! Each payer restarts once in three days, at an hour of its own. Its sends then have an order's tag for one minute, and
+//! the next has the exact minute. The day that a stall lets pass after a start, before it offers the day again, is left out: `--exact-minutes` shows the most that this costs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +26,8 @@ pub struct Wallets {
     started_at: u64,
     today: Day,
     have_sent: BTreeSet<u64>,
+    /// The minute of each payer's first send since its restart, until it has sent in a later one.
+    first_minutes: BTreeMap<u64, u32>,
     /// The second of each payer's last send, on this side or before it.
     last_sent: BTreeMap<u64, u64>,
     /// The money that each has claimed and not spent.
@@ -41,8 +43,8 @@ pub struct Claim {
 
 impl Wallets {
     pub fn new(started_at: u64) -> Self {
-        let (have_sent, last_sent, balances, batches) = Default::default();
-        Self { offers_from: None, started_at, today: Day(0), have_sent, last_sent, balances, batches }
+        let (have_sent, first_minutes, last_sent, balances, batches) = Default::default();
+        Self { offers_from: None, started_at, today: Day(0), have_sent, first_minutes, last_sent, balances, batches }
     }
 
     /// The same wallets on a side that goes on from here. Any of them may be a restored phone there.
@@ -64,7 +66,7 @@ impl Wallets {
     /// A row's send.
     pub fn send(&self, row: &Row, to: Address) -> Body {
         let body = Body::send(to, row.amount, self.minute(row));
-        if !self.has_restarted(row) {
+        if !self.has_restarted(row) && self.first_minutes.get(&row.payer) != Some(&row.minute) {
             return body;
         }
         let request = hash_of_key(format!("{} {} {}", row.second, row.payer, row.payee).as_bytes());
@@ -82,7 +84,8 @@ impl Wallets {
 
     fn minute(&self, row: &Row) -> u32 {
         let is_offered = row.received && row.payer != row.payee && self.offers_from.is_some_and(|it| row.second >= it);
-        if is_offered && row.payer != AGENCY && self.have_sent.contains(&row.payer) && !self.has_restarted(row) {
+        let is_just_started = self.has_restarted(row) || self.first_minutes.contains_key(&row.payer);
+        if is_offered && row.payer != AGENCY && self.have_sent.contains(&row.payer) && !is_just_started {
             self.today.minute_in_send()
         } else {
             Day::exact_minute(row.minute)
@@ -93,6 +96,11 @@ impl Wallets {
     pub fn claims_after(&mut self, row: &Row, send: BlockId) -> Vec<Claim> {
         let (is_by_day, cents) = (Day::of_send(self.minute(row)).is_some(), row.amount.cents());
         self.have_sent.insert(row.payer);
+        if self.has_restarted(row) {
+            self.first_minutes.insert(row.payer, row.minute);
+        } else if self.first_minutes.get(&row.payer).is_some_and(|first| *first < row.minute) {
+            self.first_minutes.remove(&row.payer);
+        }
         self.last_sent.insert(row.payer, row.second);
         *self.balances.entry(row.payer).or_default() -= i128::from(cents);
         if !row.received {

@@ -65,7 +65,7 @@ impl Economy {
                 minute: if words[6] == "repays" { 0 } else { self.blocks.len() as u32 },
                 purpose: purpose.map(Box::new),
                 // Blocks that differ in the model must not become one.
-                tag: Some(self.blocks.len() as u16),
+                tag: Some((self.blocks.len() as u64).to_le_bytes()),
                 due: None,
             },
             "receive" => Body::Receive { source: self.id(source) },

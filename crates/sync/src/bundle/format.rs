@@ -17,6 +17,8 @@ const WITH_EXTRAS: u8 = 2;
 const WITH_SEND_FIELDS: u8 = 3;
 /// It has both of those, and says of each checkpoint whether it is a roll-up.
 const WITH_ROLL_UPS: u8 = 4;
+/// It has all that, and order tags of 64 bits.
+const WITH_LONG_TAGS: u8 = 5;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
 const ITEMS_A_BLOCK: usize = 16;
@@ -24,6 +26,7 @@ const ITEMS_A_BLOCK: usize = 16;
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
     let version = match (contents.extras.len(), contents.send_fields.spans()) {
+        _ if contents.send_fields.has_long_tags() => WITH_LONG_TAGS,
         _ if contents.checkpoints.iter().any(|stub| stub.roll_up.is_some()) => WITH_ROLL_UPS,
         (0, 0) => PLAIN,
         (_, 0) => WITH_EXTRAS,
@@ -45,7 +48,7 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let most_heap = most_heap.saturating_sub(heap::FIXED);
     let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
     let (version, mut rest) = match bytes {
-        [version @ PLAIN..=WITH_ROLL_UPS, rest @ ..] => (*version, rest),
+        [version @ PLAIN..=WITH_LONG_TAGS, rest @ ..] => (*version, rest),
         _ => return Err(Error::Corrupt),
     };
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
@@ -126,6 +129,9 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, version: u8, mut budget
     }
     if version >= WITH_SEND_FIELDS {
         send_fields.code(coder, &mut budget, bodies)?;
+    }
+    if version >= WITH_LONG_TAGS {
+        send_fields.code_long_tags(coder, &mut budget, bodies)?;
     }
     Ok(coder.check()?)
 }

@@ -253,7 +253,7 @@ impl Hashed {
                     amount: amount(cents)?,
                     minute,
                     purpose,
-                    tag,
+                    tag: tag.map(u64::to_le_bytes),
                     due,
                 }
             }

@@ -45,7 +45,7 @@ pub(super) const AGGREGATE: usize = 160;
 /// With the room to spare in a list that grows.
 pub(super) const EXTRA: usize = 256;
 /// An order tag, or a due date that consecutive sends share. Likewise.
-pub(super) const SPAN: usize = 36;
+pub(super) const SPAN: usize = 48;
 
 impl Contents {
     /// No less than a reader will estimate, whichever heads are aggregated.

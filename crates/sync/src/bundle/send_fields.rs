@@ -13,7 +13,7 @@ use super::{Error, heap};
 struct Span {
     first: u32,
     last: u32,
-    value: u32,
+    value: u64,
 }
 
 /// One field of the sends that have it, in order of entry once it is sorted.
@@ -22,24 +22,28 @@ struct Field(Vec<Span>);
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct SendFields {
-    tags: Field,
+    /// Tags had 16 bits up to folder format 11.
+    short_tags: Field,
+    long_tags: Field,
     dues: Field,
 }
 
 impl SendFields {
     /// Adds what one entry has. [`SendFields::sort`] must follow the last.
     pub fn add(&mut self, entry: u32, body: &Body) {
-        if let Some(tag) = body.tag() {
-            self.tags.add(entry, tag.into());
+        match body.tag() {
+            Some(tag @ ..=0xffff) => self.short_tags.add(entry, tag),
+            Some(tag) => self.long_tags.add(entry, tag),
+            None => {}
         }
         if let Some(due) = body.due() {
-            self.dues.add(entry, due);
+            self.dues.add(entry, due.into());
         }
     }
 
-    /// Puts both lists in order of entry, and joins the spans that can be joined.
+    /// Puts the lists in order of entry, and joins the spans that can be joined.
     pub fn sort(&mut self) {
-        for Field(spans) in [&mut self.tags, &mut self.dues] {
+        for Field(spans) in [&mut self.short_tags, &mut self.long_tags, &mut self.dues] {
             spans.sort_unstable_by_key(|span| span.first);
             spans.dedup_by(|next, last| last.absorb(next));
         }
@@ -47,20 +51,34 @@ impl SendFields {
 
     /// How many items the lists have.
     pub fn spans(&self) -> usize {
-        self.tags.0.len() + self.dues.0.len()
+        self.short_tags.0.len() + self.long_tags.0.len() + self.dues.0.len()
     }
 
-    pub fn tag(&self, entry: u32) -> Option<u16> {
-        self.tags.of(entry).map(|tag| tag as u16)
+    pub fn has_long_tags(&self) -> bool {
+        !self.long_tags.0.is_empty()
+    }
+
+    pub fn tag(&self, entry: u32) -> Option<u64> {
+        self.long_tags.of(entry).or_else(|| self.short_tags.of(entry))
     }
 
     pub fn due(&self, entry: u32) -> Option<u32> {
-        self.dues.of(entry)
+        self.dues.of(entry).map(|due| due as u32)
     }
 
+    /// Codes all but the long tags.
     pub fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, bodies: &Bodies) -> Result<(), Error> {
-        self.tags.code(coder, budget, bodies, 1)?;
-        self.dues.code(coder, budget, bodies, 2)
+        self.short_tags.code(coder, budget, bodies, u16::BITS)?;
+        self.dues.code(coder, budget, bodies, u32::BITS)
+    }
+
+    pub fn code_long_tags(
+        &mut self,
+        coder: &mut impl Coder,
+        budget: &mut Budget,
+        bodies: &Bodies,
+    ) -> Result<(), Error> {
+        self.long_tags.code(coder, budget, bodies, u64::BITS)
     }
 }
 
@@ -75,7 +93,7 @@ impl Span {
 }
 
 impl Field {
-    fn add(&mut self, entry: u32, value: u32) {
+    fn add(&mut self, entry: u32, value: u64) {
         let span = Span { first: entry, last: entry, value };
         let is_absorbed = self.0.last_mut().is_some_and(|last| last.absorb(&span));
         if !is_absorbed {
@@ -83,21 +101,18 @@ impl Field {
         }
     }
 
-    fn of(&self, entry: u32) -> Option<u32> {
+    fn of(&self, entry: u32) -> Option<u64> {
         let span = self.0.get(self.0.partition_point(|span| span.last < entry))?;
         if span.first <= entry { Some(span.value) } else { None }
     }
 
-    /// A value has so many `words` of 16 bits.
-    fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, bodies: &Bodies, words: u32) -> Result<(), Error> {
+    /// A value has `width` bits.
+    fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, bodies: &Bodies, width: u32) -> Result<(), Error> {
         let (mut gaps, mut lengths, mut next) = (Number::default(), Number::default(), 0u64);
         budget.list(coder, &mut self.0, heap::SPAN, |coder, _, span| {
             let first = next.saturating_add(gaps.code(coder, u64::from(span.first).saturating_sub(next)));
             let last = first.saturating_add(lengths.code(coder, (span.last - span.first).into()));
-            let mut value = 0;
-            for shift in (0..words).map(|word| 16 * word) {
-                value |= (coder.below(1 << 16, (span.value >> shift & 0xffff).into()) as u32) << shift;
-            }
+            let value = coder.bits(width, span.value);
             let is_send = |entry: &Entry| matches!(entry, Entry::Send { .. });
             if last >= bodies.entries.len() as u64
                 || !bodies.entries[first as usize..=last as usize].iter().all(is_send)

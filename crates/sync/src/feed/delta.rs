@@ -207,8 +207,8 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
 
     fn sends(&mut self, pending: &mut Pending) -> Option<()> {
         let sends = take(pending, |block| match block.body {
-            Body::Send { to, amount, minute, purpose: None, tag, due: None } => {
-                Some((self.name(&block.account)?, self.name(&to)?, u64::from(amount), minute, tag))
+            Body::Send { to, amount, minute, purpose: None, tag: _, due: None } => {
+                Some((self.name(&block.account)?, self.name(&to)?, u64::from(amount), minute, block.body.tag()))
             }
             _ => None,
         });
@@ -231,11 +231,11 @@ impl<'a, C: Coder, S: BlockStore> Stream<'a, C, S> {
         Some(())
     }
 
-    fn tag(&mut self, tag: Option<u16>) -> Option<u16> {
+    fn tag(&mut self, tag: Option<u64>) -> Option<u64> {
         if !self.models.has_tag.code(&mut self.coder, tag.is_some()) {
             return None;
         }
-        Some(self.coder.below(1 << 16, tag.unwrap_or(0).into()) as u16)
+        Some(self.coder.bits(u64::BITS, tag.unwrap_or(0)))
     }
 
     fn recent_claims(&mut self, pending: &mut Pending) -> Option<()> {
@@ -582,7 +582,7 @@ mod tests {
             town.anchor();
             let mut reader = Lattice::new(town.fixture.network.clone(), town.lattice.store().clone());
             for number in 0..60 {
-                town.sign(2, send(town.heads[1].account, 1).with_tag(has_tags.then_some(number * 1000)));
+                town.sign(2, send(town.heads[1].account, 1).with_tag(has_tags.then_some(number << 57)));
             }
             town.send_with_optional_fields(1);
             town.anchor();
@@ -592,6 +592,6 @@ mod tests {
             assert_eq!(reader.digest(), town.lattice.digest());
             bytes.len()
         });
-        assert!(tagged <= plain + 60 * 2 + 8, "{tagged} against {plain}");
+        assert!(tagged <= plain + 60 * 8 + 8, "{tagged} against {plain}");
     }
 }

@@ -26,7 +26,7 @@ pub struct CompactRun {
 enum CompactBody {
     Send { to: ShortAddress, amount: Amount, minute: u32 },
     Receive { from: ShortAddress, seq: u32 },
-    TaggedSend { to: ShortAddress, amount: Amount, minute: u32, tag: [u8; 2] },
+    TaggedSend { to: ShortAddress, amount: Amount, minute: u32, tag: [u8; 8] },
 }
 
 /// The blocks of the compact runs that came earlier in the same message, which are not in the lattice yet.
@@ -47,7 +47,7 @@ impl CompactRun {
             {
                 Some(match tag {
                     None => CompactBody::Send { to: shorten(&to), amount, minute },
-                    Some(tag) => CompactBody::TaggedSend { to: shorten(&to), amount, minute, tag: tag.to_le_bytes() },
+                    Some(tag) => CompactBody::TaggedSend { to: shorten(&to), amount, minute, tag },
                 })
             }
             Body::Receive { source } => (is_plain(&source.account) && lattice.find(&source).is_some())
@@ -73,7 +73,7 @@ impl CompactRun {
             let body = match *body {
                 CompactBody::Send { to, amount, minute } => Body::send(guess(lattice, &to)?, amount, minute),
                 CompactBody::TaggedSend { to, amount, minute, tag } => {
-                    Body::send(guess(lattice, &to)?, amount, minute).with_tag(Some(u16::from_le_bytes(tag)))
+                    Body::send(guess(lattice, &to)?, amount, minute).with_tag(Some(u64::from_le_bytes(tag)))
                 }
                 CompactBody::Receive { from, seq } => {
                     Body::Receive { source: earlier.at(lattice, guess(lattice, &from)?, seq)? }

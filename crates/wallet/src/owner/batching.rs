@@ -27,8 +27,17 @@ pub(super) struct Batching {
     today: Option<Day>,
     /// The days that she has offered since the start. No earlier disk of hers has accepted a send of one of those.
     offered: Option<RangeInclusive<Day>>,
-    /// Her last block, if she has signed a send since the start, and every block from that one on.
-    after_own_send: Option<BlockId>,
+    /// None until she has signed a payment since the start.
+    own_run: Option<OwnRun>,
+}
+
+/// The blocks that she has signed in a row since the start, from a payment on.
+#[derive(Clone, Copy)]
+struct OwnRun {
+    last: BlockId,
+    /// The minute in which it began. Any payment up to that may be a retry, and so the very block that a lost disk signed.
+    /// None once it has a payment of a later minute, which no lost disk can have signed.
+    retries_until: Option<u32>,
 }
 
 impl Owner {
@@ -85,24 +94,27 @@ impl Owner {
     /// The order with the minute that its send is to have. `offered` is the day that the payee's request offers.
     ///
     /// After a start the disk may be an old one. The same purchase on the same day would then be the very block that the lost
-    /// disk signed, and two sales would get one payment. So the first send has the exact minute and [a tag](Self::tag_for), which
-    /// every later hash covers.
+    /// disk signed, and two sales would get one payment. So sends have the exact minute until one of them is sure to be
+    /// new. Every later hash covers that one.
     pub fn date(&self, view: &dyn View, order: &Order, offered: Option<Day>) -> Order {
         let today = Day::of(order.minute);
-        let is_by_day = offered == Some(today) && self.follows_own_send(view);
+        let follows_new_send = self.own_run(view).is_some_and(|run| run.retries_until.is_none());
+        let is_by_day = offered == Some(today) && follows_new_send;
         // A phone that has lost its date starts at the minute that marks an inheritance.
         let exact = Day::exact_minute(order.minute).max(kestrel_lattice::FORWARDING_MINUTE + 1);
         Order { minute: if is_by_day { today.minute_in_send() } else { exact }, ..*order }
     }
 
-    /// The tag for an order's send, if another disk may have signed after the same block. It comes from the order's key, so two
-    /// orders make two blocks, and a retry in the same minute still makes the same one.
-    pub(super) fn tag_for(&self, view: &dyn View, order: &Order) -> Option<u16> {
-        if self.follows_own_send(view) { None } else { Some(order.tag()) }
+    /// The tag for an order's send, if another disk may have signed after the same block in the same minute. It comes from the
+    /// order's key, so two orders make two blocks, and a retry still makes the same one.
+    pub(super) fn tag_for(&self, view: &dyn View, order: &Order) -> Option<u64> {
+        let is_new = self.own_run(view).is_some_and(|run| run.retries_until.is_none_or(|last| order.minute > last));
+        if is_new { None } else { Some(order.tag()) }
     }
 
-    fn follows_own_send(&self, view: &dyn View) -> bool {
-        self.batching.after_own_send.is_some() && self.batching.after_own_send == view.head()
+    /// The run that her next block would continue.
+    fn own_run(&self, view: &dyn View) -> Option<OwnRun> {
+        self.batching.own_run.filter(|run| Some(run.last) == view.head())
     }
 
     /// She has signed this block just now, and its entry is about to be recorded.
@@ -110,10 +122,18 @@ impl Owner {
         if let Some(send) = block.source_id() {
             self.keep_doubt(view, send);
         }
-        // A repayment has no date, so a lost disk may have signed the same one.
-        let is_payment = matches!(block.body, Body::Send { purpose: None, .. });
-        let last = &mut self.batching.after_own_send;
-        *last = if is_payment || last.is_some() && *last == block.prev_id() { Some(id) } else { None };
+        let continued = self.batching.own_run.filter(|run| Some(run.last) == block.prev_id());
+        self.batching.own_run = match (continued, &block.body) {
+            (Some(run), &Body::Send { purpose: None, minute, .. }) => {
+                Some(OwnRun { last: id, retries_until: run.retries_until.filter(|last| minute <= *last) })
+            }
+            // A calendar that is behind the ledger's may go through the same minutes after every start.
+            (None, &Body::Send { purpose: None, minute, .. }) => {
+                Some(OwnRun { last: id, retries_until: Some(minute.max(self.today())) })
+            }
+            // A repayment has no date, so a lost disk may have signed the same one.
+            (run, _) => run.map(|run| OwnRun { last: id, ..run }),
+        };
     }
 
     /// Whether another disk has claimed this payment, or may have accepted it and left no receive to show for that.
