@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """What a phone that is restored from an old disk says about the past."""
 
+import contextlib
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from core_cases import back_up, see_rejected_for_good
@@ -13,37 +15,55 @@ from rigs.lost_sales import buy, spend_all_in_town
 from rigs.sales import tills_advice
 from rigs.stalls import set_last_day
 from rigs.waiting import need, poll
-from rigs.world import GRANT, Mesh, has, pay_often, running, settled, told
+from rigs.world import GRANT, Mesh, Phone, has, pay_often, running, settled, told
+
+
+@contextlib.contextmanager
+def as_a_service(mesh: Mesh, stall: Phone, is_read_only: bool) -> Iterator[None]:
+    """Starts her with her key in a folder of its own, as when that is installed in /etc/kestrel."""
+    etc = mesh.folder / "etc"
+    etc.mkdir()
+    stall.flags[3], stall.keeps_guard = shutil.move(stall.flags[3], etc), True
+    if os.geteuid() == 0:  # root ignores a folder's mode
+        launcher = stall.binary.read_text()
+        stall.binary.write_text(launcher.replace("exec ", "exec setpriv --bounding-set -dac_override "))
+    etc.chmod(0o555 if is_read_only else 0o755)
+    try:
+        stall.start()
+        stall.ready()
+        yield
+    finally:
+        etc.chmod(0o755)
+
+
+@case
+def pin_of_a_service_outlasts_an_old_folder(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall sets a PIN, and her folder is then restored. With the trigger she cannot write beside her key."""
+    with running(binary, "s-G", off="s") as mesh, as_a_service(mesh, stall := mesh.nodes["s"], trigger):
+        back_up(stall)
+        was_set, _ = stall.ask("wallet/pin", {"pin": "4711"}, method="PUT")
+        stall.restart("old")
+        stall.ready()
+        status, _ = stall.order(mesh.nodes["G"], 100, until=(201, 403))
+        return status == 403, f"setting the PIN gets {was_set}, and a payment without it then gets {status}"
 
 
 @case
 def old_folder_takes_the_notice_from_a_service(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A stall has heard that selling has ended. Her folder is then restored while she is cut off. With the trigger she
     cannot write beside her key, as when that is installed in /etc/kestrel."""
-    with running(binary, "s-A p-A p-s", off="s") as mesh:
+    with running(binary, "s-A p-A p-s", off="s") as mesh, as_a_service(mesh, mesh.nodes["s"], trigger):
         payer, stall = mesh["p s"]
-        etc = mesh.folder / "etc"
-        etc.mkdir()
-        stall.flags[3], stall.keeps_guard = shutil.move(stall.flags[3], etc), True
-        if os.geteuid() == 0:  # root ignores a folder's mode
-            launcher = stall.binary.read_text()
-            stall.binary.write_text(launcher.replace("exec ", "exec setpriv --bounding-set -dac_override "))
-        etc.chmod(0o555 if trigger else 0o755)
-        try:
-            stall.start()
-            stall.ready()
-            assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
-            stall.back_up()
-            mesh.cut("p-A p-s")
-            set_last_day(mesh, stall, day(-1))
-            mesh.cut("s-A")
-            stall.restart("old")
-            mesh.heal("p-s")
-            stall.ready()
-            advice = stall.advice(payer.pay(stall, 900), 100)["advice"]
-            last = (stall.call("wallet")["notice"] or {}).get("last_selling_day")
-        finally:
-            etc.chmod(0o755)
+        assert stall.ask("wallet/limit", {"limit": 10_000}, method="PUT")[0] == 200
+        stall.back_up()
+        mesh.cut("p-A p-s")
+        set_last_day(mesh, stall, day(-1))
+        mesh.cut("s-A")
+        stall.restart("old")
+        mesh.heal("p-s")
+        stall.ready()
+        advice = stall.advice(payer.pay(stall, 900), 100)["advice"]
+        last = (stall.call("wallet")["notice"] or {}).get("last_selling_day")
         return advice != "accept", f"her last selling day is {last}, and the advice on a new sale is {advice}"
 
 

@@ -7,6 +7,7 @@
 pub mod api;
 pub mod files;
 pub mod first_run;
+mod lasting_files;
 pub mod limit_copy;
 mod shell;
 pub mod unused_key;

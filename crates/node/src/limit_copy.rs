@@ -2,24 +2,18 @@
 
 use std::path::{Path, PathBuf};
 
-use kestrel_phone::{Address, LimitOrigin, can_keep_limit_copy, limit_origin_in};
+use kestrel_phone::{LimitOrigin, limit_origin_in};
 
 use crate::files::{self, BadFile};
+use crate::lasting_files::LastingFiles;
 
-/// Where a node keeps the copy: beside the key, or if it cannot write there, in the guard's folder or beside the data folder.
-pub(crate) fn choose(key_file: &Path, guard: Option<&Path>, data: &Path, owner: Address) -> Result<PathBuf, BadFile> {
-    let beside_key = path(key_file)?;
-    if can_keep_limit_copy(&beside_key) {
-        return Ok(beside_key);
-    }
-    let name = format!("limit-{owner}");
-    let mut beside_data = files::at(data, || std::path::absolute(data))?.components().as_path().as_os_str().to_owned();
-    beside_data.push(format!(".{name}"));
-    let mut places = guard.map(|guard| guard.join(&name)).into_iter().chain([beside_data.into()]);
-    let Some(copy) = places.find(|copy| can_keep_limit_copy(copy)) else { return Ok(beside_key) };
+/// Where a node keeps the copy.
+pub(crate) fn choose(lasting: &LastingFiles) -> Result<PathBuf, BadFile> {
+    let (beside_key, copy) = (path(lasting.key_file)?, lasting.place("limit")?);
+    let in_data = lasting.data.join(format!("limit-{}", lasting.owner));
     // The key may have been restored, or have had a lower limit, before it was installed there.
     let has_own_limit = limit_origin_in(&beside_key).is_some_and(|origin| origin != LimitOrigin::Default);
-    if !copy.exists() && !data.join(name).exists() && has_own_limit {
+    if !copy.exists() && !in_data.exists() && has_own_limit {
         files::at(&copy, || kestrel_phone::mark_limit_unknown(&copy))?;
     }
     Ok(copy)

@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::files::{self, BadFile};
+use crate::lasting_files::LastingFiles;
 use crate::{Device, api, limit_copy, unused_key};
 
 /// How to run a node.
@@ -112,15 +113,17 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
-        let choose_copy = |key| limit_copy::choose(key, config.guard.as_deref(), &data, identity.address());
-        let limit_copy = config.key_file.as_deref().map(choose_copy).transpose()?;
-        let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
-        let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
+        let (guard, owner) = (config.guard.as_deref(), identity.address());
+        let lasting = config.key_file.as_deref().map(|key_file| LastingFiles { key_file, guard, data: &data, owner });
+        let limit_copy = lasting.as_ref().map(limit_copy::choose).transpose()?;
+        let notice_copy = lasting.as_ref().map(LastingFiles::notice).transpose()?;
+        let pin_file = lasting.as_ref().map(LastingFiles::pin).transpose()?;
+        let callers_file = lasting.as_ref().map(|lasting| lasting.place("callers")).transpose()?;
         let guard_folder = config.key_file.as_deref().map(|key| files::beside_key(key, ".guard")).transpose()?;
         let mut recovered = Recovered::open(Config {
             certificate,
             limit_copy,
-            notice_copy: config.key_file.as_deref().map(files::notice_copy).transpose()?,
+            notice_copy,
             pin_file,
             callers_file,
             guard_folder,
