@@ -330,3 +330,5 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A bad mirror stopped a sound ledger, and TLS shut it out of PostgreSQL](spare-mirror.md) |
 | | [The ledger kept choosing a deposed primary that was nearer](deposed-primary.md) |
 | | [A kiosk with a gap refused every answer, and an old disk undid a confirmed erasure](boat-answers.md) |
+| | [Two orders were one payment after a restore](order-tags-after-a-retry.md) |
+| | [An old disk took back what its owner had been shown](guard-and-named-winners.md) |

@@ -355,6 +355,11 @@ impl<'a> View<'a> {
         if self.device.lattice_if_full().is_some() { Error::LookingUp } else { Error::LeftHistory }
     }
 
+    /// Whether the history may yet get earlier payments back.
+    pub fn may_lack_payments(&self) -> bool {
+        !self.has_compared() || self.device.owners_wallet().is_some_and(|wallet| wallet.is_refilling_history())
+    }
+
     /// Whether the history may lack payments that came from this minute on.
     pub fn may_lack_incomes_from(&self, minute: u32) -> bool {
         let Some(wallet) = self.device.owners_wallet() else { return false };

@@ -201,6 +201,10 @@ impl<'a> Page<'a> {
     /// If a payment is a purchase from her that has lost for good, what she can do about it.
     pub fn loss(&self, send: &BlockId, owed: u64) -> Option<Loss> {
         self.owner.lost_income(&*self.view, send)?;
+        // A block that has yet to come back may be her waiver.
+        if self.owner.lacks_own_block(&*self.view) {
+            return None;
+        }
         Some(match owed {
             _ if self.owner.has_declared(Purpose::Waives(*send)) => Loss::Waived,
             _ if self.owner.is_unpaid_sale(send) => Loss::Unpaid,

@@ -52,8 +52,7 @@ pub(crate) struct EarlierFinality {
     inherited_root: u64,
     /// What the disk says of all that.
     recorded: Option<old_disk::Record>,
-    /// The guard shows that the owner has been told of what this checkpoint settled, and the disk lacked that. Otherwise zero.
-    pub guarded_root: u64,
+    pub guarded: Guarded,
     /// Whether she has overruled the wait for the ledger, and so goes on with what the devices in reach know.
     pub has_overruled: bool,
     /// None while the owner may not sign.
@@ -70,6 +69,20 @@ pub(crate) struct EarlierFinality {
     ignores_claims: bool,
 }
 
+/// The finality that the guard shows the owner to have been told of, and that the disk lacked. Each is a checkpoint, or zero.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Guarded {
+    pub checkpoint: u64,
+    /// The one that settles as much as some named winners did. It is no longer needed once those are back.
+    pub names: u64,
+}
+
+impl Guarded {
+    fn root(self) -> u64 {
+        self.checkpoint.max(self.names)
+    }
+}
+
 /// How things stood when the owner became ready to sign.
 #[derive(Clone, Copy)]
 struct AtReady {
@@ -82,7 +95,7 @@ struct AtReady {
 impl EarlierFinality {
     /// Any other device may have had its newest root from a walker, and what that settles may be weeks away.
     fn awaits_any_root(&self) -> bool {
-        self.is_old_disk && !self.has_overruled || self.guarded_root > 0
+        self.is_old_disk && !self.has_overruled || self.guarded.root() > 0
     }
 
     /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
@@ -90,25 +103,30 @@ impl EarlierFinality {
     fn root_of_first_verdicts<D: Disk>(&self, node: &Node<D>) -> u64 {
         let signed = self.highest_signed(node);
         let has_newer_root = self.awaits_any_root() && signed > self.root_at_start;
-        self.certified_root.max(self.guarded_root).max(if has_newer_root { signed } else { 0 })
+        self.certified_root.max(self.guarded.root()).max(if has_newer_root { signed } else { 0 })
     }
 
     fn highest_signed<D: Disk>(&self, node: &Node<D>) -> u64 {
+        self.highest_root(node).max(self.guarded.names)
+    }
+
+    /// The same without the named winners, which only the guard remembers across a restart.
+    fn highest_root<D: Disk>(&self, node: &Node<D>) -> u64 {
         let held = self.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(node.highest_held());
-        let held = held.max(self.guarded_root);
+        let held = held.max(self.guarded.checkpoint);
         if self.has_overruled { held } else { held.max(self.inherited_root) }
     }
 
     /// From now on it waits only as any other disk would.
     fn forget_old_disk(&mut self) {
         (self.is_old_disk, self.awaits_root, self.certified_root, self.inherited_root) = (false, None, 0, 0);
-        self.guarded_root = 0;
+        self.guarded = Guarded::default();
     }
 
     /// The numbers that the old ledger key signed may never count.
     pub fn follow_key_rotation(&mut self) {
-        (self.certified_root, self.claimed_root, self.inherited_root, self.guarded_root) = (0, 0, 0, 0);
-        self.first_certified_root = 0;
+        (self.certified_root, self.claimed_root, self.inherited_root, self.first_certified_root) = (0, 0, 0, 0);
+        self.guarded = Guarded::default();
     }
 }
 
@@ -144,7 +162,7 @@ impl<D: Disk> Wallet<D> {
         let (Some(full), Some(account)) = (node.full(), &self.account) else { return false };
         // No checkpoint counts after an equivocation.
         full.lattice.equivocation().is_none()
-            && full.lattice.last_checkpoint().0 < account.earlier_finality.guarded_root
+            && full.lattice.last_checkpoint().0 < account.earlier_finality.guarded.root()
     }
 
     /// Whether it may say that this payment, which it holds, is not final.
@@ -266,9 +284,20 @@ impl<D: Disk> Wallet<D> {
         if let Some(wallet) = node.role.wallet_mut() {
             wallet.await_root(if earlier.has_verdicts { 0 } else { awaited });
         }
+        self.poll_lost_names(node, cx);
         self.poll_awaited_root(node, cx);
         self.poll_awaited_income(node, cx);
         self.update_old_disk_record(node, cx);
+    }
+
+    /// Any neighbour can give named winners back, so a village that is cut off need not wait for their checkpoint.
+    fn poll_lost_names(&mut self, node: &Node<D>, cx: &Context<D>) {
+        let is_level = self.has_compared_chain(node) && !self.lacks_earlier_finality(node, cx);
+        if (is_level || self.has_lost_names_back(node))
+            && let Some(account) = &mut self.account
+        {
+            account.earlier_finality.guarded.names = 0;
+        }
     }
 
     /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
@@ -310,7 +339,7 @@ impl<D: Disk> Wallet<D> {
             earlier.at_ready = earlier.at_ready.map(|at_ready| AtReady { first_new, ..at_ready });
             // A stand-in has had its first verdicts before it serves her, but perhaps from a node that is behind the guard.
             earlier.is_judging_again = is_judging_again;
-            earlier.has_verdicts = !is_judging_again && reported_root >= earlier.guarded_root;
+            earlier.has_verdicts = !is_judging_again && reported_root >= earlier.guarded.root();
             earlier.unproved = unproved;
         }
     }
@@ -356,11 +385,21 @@ impl<D: Disk> Wallet<D> {
         full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
     }
 
+    /// Her receive of it has come back, or her guard names it. Its send may come back much later.
+    fn was_accepted_on_lost_disk(&self, node: &Node<D>, send: &BlockId) -> bool {
+        let (Some(owner), view) = (self.owner(), node.role.view()) else { return false };
+        let is_claimed = view.payment(send).is_some_and(|it| it.payee == owner.address() && it.claimed_at.is_some());
+        is_claimed && owner.own_claims().rank(send).is_none() || self.lost_batch().contains(send)
+    }
+
     /// Whether a payment has come since the owner became ready, and not as part of the settled past.
     fn is_new_payment(&self, node: &Node<D>, send: &BlockId) -> bool {
         let Some(at_ready) = self.account.as_ref().and_then(|account| account.earlier_finality.at_ready) else {
             return false;
         };
+        if self.was_accepted_on_lost_disk(node, send) {
+            return false;
+        }
         if let Some(wallet) = node.role.wallet() {
             let is_later = wallet.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
             return is_later && !wallet.is_called_final(send) && !wallet.is_reopened(send);

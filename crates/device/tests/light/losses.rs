@@ -53,6 +53,20 @@ fn lose(mesh: &mut Mesh, losses: u64, later_payments: u32) -> Vec<BlockId> {
 }
 
 #[test]
+fn no_balance_is_told_after_a_restore_until_the_losses_count_again() {
+    for is_wiped in [true, false] {
+        let mut mesh = Mesh::new("LGll");
+        let old = if is_wiped { Default::default() } else { mesh.backup(STALL) };
+        lose(&mut mesh, 1, 200);
+        mesh.start_from(STALL, old);
+        mesh.join(GATEWAY, STALL);
+        mesh.delay(GATEWAY, STALL, std::time::Duration::from_millis(500));
+        mesh.within(200, |mesh| mesh[STALL].has_compared());
+        assert_eq!(lost(&mut mesh), Some(50), "wiped: {is_wiped}");
+    }
+}
+
+#[test]
 fn losses_come_back_to_an_empty_or_an_old_disk() {
     let small = Config { light_history: 8, light_page_blocks: 16, ..Config::DEFAULT };
     let cases = [(1, 0, Config::DEFAULT), (1, 200, Config::DEFAULT), (1, 200, small), (40, 200, small)];

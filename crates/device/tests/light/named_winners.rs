@@ -3,7 +3,7 @@
 use kestrel_device::{Message, WinnerMessage};
 use kestrel_lattice::{BlockId, Hash, SecretKey, Verdict, WinnerBatch};
 use kestrel_proof::{Flag, Judgement};
-use kestrel_store::{Disk, WINNERS_FILE};
+use kestrel_store::{Disk, MemoryDisk, WINNERS_FILE};
 use kestrel_wallet::Readiness;
 
 use super::ledger_key::replace_ledger;
@@ -113,6 +113,64 @@ fn a_neighbour_gives_back_the_names_that_a_disk_has_lost() {
     assert_eq!(valley.mesh[FARMER].named_winners().places(), 0);
     valley.mesh.join(STALL, FARMER);
     valley.mesh.within(2, |mesh| mesh[FARMER].named_winners().places() == 1);
+}
+
+/// The stall is shown her sale rejected by name. She then starts on an earlier backup, with her guard, beside the farmer, who has
+/// heard nothing. Also returns the guard.
+fn restore_after_name(kinds: &str) -> (Valley, MemoryDisk) {
+    let (mut valley, guard) = (Valley::new(kinds), MemoryDisk::default());
+    valley.mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+    assert!(valley.mesh[STALL].keep_all());
+    let backup = valley.mesh.backup(STALL);
+    valley.mesh.cut(STALL, FARMER);
+    valley.meet_ledger();
+    assert!(valley.is_dead(STALL) && valley.mesh[STALL].keep_final());
+    valley.mesh.start_from(STALL, backup);
+    start_beside_farmer(&mut valley.mesh, &guard);
+    (valley, guard)
+}
+
+fn start_beside_farmer(mesh: &mut Mesh, guard: &MemoryDisk) {
+    mesh[STALL].open_guard(guard.clone(), &[]).unwrap();
+    mesh.join(STALL, FARMER);
+    mesh.within(200, |mesh| mesh[STALL].may_sign());
+}
+
+#[test]
+fn a_rejection_by_name_is_not_provisional_again_after_a_restore_and_a_neighbour_ends_the_wait() {
+    for kinds in ["lll", "FFF", "llF", "lFl"] {
+        let (Valley { mut mesh, loser, .. }, guard) = restore_after_name(kinds);
+        for _ in 0..2 {
+            mesh.throughout(200, |mesh| !mesh[STALL].may_show_provisional(&loser) && !mesh[STALL].has_compared());
+            let sale = mesh.pay(FARMER, STALL, 1);
+            mesh.within(30, |mesh| mesh.verdict(STALL, &sale).is_some() && mesh[STALL].may_show_provisional(&sale));
+            mesh.cut_power(STALL);
+            start_beside_farmer(&mut mesh, &guard);
+        }
+        mesh.join(KIOSK, STALL);
+        mesh.within(200, |mesh| mesh[STALL].payment(&loser) == Some(Judgement::DEAD) && mesh[STALL].has_compared());
+    }
+}
+
+#[test]
+fn another_name_does_not_end_the_wait_for_a_lost_one_and_an_overrule_ends_it_for_good() {
+    for kinds in ["lll", "FFF"] {
+        let (mut valley, guard) = restore_after_name(kinds);
+        let elsewhere = BlockId { account: valley.mesh.town.fixture.address(99), ..valley.winner };
+        let batch = valley.other_batch(&valley.mesh.town.fixture.ledger, elsewhere);
+        valley.tell(FARMER, STALL, &batch);
+        let Valley { mut mesh, loser, .. } = valley;
+        mesh.within(5, |mesh| mesh[STALL].named_winners().places() == 1 && mesh[STALL].keep_final());
+        mesh.cut_power(STALL);
+        start_beside_farmer(&mut mesh, &guard);
+        mesh.throughout(200, |mesh| !mesh[STALL].may_show_provisional(&loser));
+
+        assert!(mesh[STALL].overrule_wait().unwrap(), "{kinds}");
+        mesh.wait(1);
+        mesh.cut_power(STALL);
+        start_beside_farmer(&mut mesh, &guard);
+        mesh.within(10, |mesh| mesh[STALL].has_compared());
+    }
 }
 
 #[test]

@@ -308,7 +308,9 @@ fn history(api: &Api, most: usize) -> Result<Value> {
         let page = api.get(&format!("history?limit={}{cursor}", most - payments.len()))?;
         if cursor.is_empty() {
             if page["incomplete"] == true {
-                eprintln!("this list may be incomplete, because the wallet is still fetching earlier payments");
+                eprintln!(
+                    "this list may be incomplete, because the wallet has just started or is still fetching earlier payments"
+                );
             }
             for id in words::list(&page["undecided"]).filter_map(Value::as_str) {
                 eprintln!("not listed, because a new ledger key has voided its proof: the payment {id} to you");

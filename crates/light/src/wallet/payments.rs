@@ -241,6 +241,14 @@ impl Payments {
         }
     }
 
+    /// The sends that those receives claim.
+    pub fn sends_of_hidden_claims(&self) -> impl Iterator<Item = BlockId> {
+        self.hidden_claims.iter().filter_map(|seq| match self.anchored[seq] {
+            (_, Body::Receive { source }) => Some(source),
+            _ => None,
+        })
+    }
+
     /// The lowest and the highest of them before a sequence number.
     pub fn hidden_claims_before(&self, seq: u32) -> Option<(BlockId, BlockId)> {
         let (first, last) = (self.hidden_claims.first()?, self.hidden_claims.range(..seq).next_back()?);

@@ -93,8 +93,12 @@ impl Phone {
 
     /// The text by which the owner asks the agency to rule that a lost payment to her is still owed.
     pub async fn contest(&self, lost: BlockId) -> Result<ContestText, Error> {
-        let contest = self.reviewed(move |device| device.contest(&lost)).await?;
-        Ok(ContestText(contest.ok_or(Refusal::NoLostIncome)?))
+        let contest = self.reviewed(move |device| match device.contest(&lost) {
+            Some(contest) => Ok(ContestText(contest)),
+            None if device.has_compared() => Err(Refusal::NoLostIncome.into()),
+            None => Err(Error::NotCaughtUp),
+        });
+        contest.await?
     }
 
     /// Records that a lost payment was no purchase of its own, or was not the owner's, so that it is no longer listed.

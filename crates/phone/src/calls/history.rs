@@ -42,7 +42,8 @@ pub struct HistoryPage {
     #[serde(serialize_with = "texts")]
     #[schema(value_type = Vec<String>)]
     pub undecided: Vec<BlockId>,
-    /// Whether this light wallet is still fetching earlier payments, which no page lists yet.
+    /// Whether there may be earlier payments that no page lists yet. The wallet has just started, and its disk may be an old
+    /// one, or it is still fetching them.
     pub incomplete: bool,
 }
 
@@ -56,8 +57,6 @@ impl Phone {
         };
         let limit = limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
         let run = self.run;
-        let incomplete = self.handle.with(|device| device.owners_wallet().is_some_and(|it| it.is_refilling_history()));
-        let incomplete = incomplete.await?;
         let page = self.look(move |view| {
             let this_history = format!("{run:x}.{}", view.store_changes());
             if history.is_some_and(|history| history != this_history) {
@@ -89,7 +88,7 @@ impl Phone {
                 .last()
                 .filter(|_| has_more)
                 .map(|(turn, number)| format!("{turn}-{number}-{version}-{this_history}"));
-            Ok(HistoryPage { payments, next, undecided, incomplete })
+            Ok(HistoryPage { payments, next, undecided, incomplete: view.may_lack_payments() })
         });
         page.await?
     }
@@ -121,6 +120,9 @@ impl Phone {
     /// The owner's last payment to each of the latest payees, newest first.
     pub async fn payees(&self) -> Result<Vec<HistoryEntry>, Error> {
         let payees = self.look(|view| {
+            if !view.has_compared() && !view.may_sign() {
+                return Err(Error::NotCaughtUp);
+            }
             let mut seen = BTreeSet::new();
             let made = view.history().before(History::END).filter(|(_, entry)| entry.direction == Direction::Out);
             let to_each = made.filter(|(number, _)| seen.insert(view.page.other_party(*number)));

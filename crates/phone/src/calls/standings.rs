@@ -55,7 +55,9 @@ impl Phone {
     /// Any account's standing, as far as this device knows. One that it has never heard of is `good`.
     pub async fn standing(&self, address: Address) -> Result<Standing, Error> {
         let standing = self.handle.with(move |device| {
-            if !device.is_caught_up() && device.flag(&address).is_none() {
+            // An old disk may have forgotten a flag.
+            let may_lack_flag = !device.is_caught_up() || !device.may_answer_look_ups();
+            if may_lack_flag && device.flag(&address).is_none() {
                 return Err(Error::NotCaughtUp);
             }
             Ok(Standing::of(device, &address))

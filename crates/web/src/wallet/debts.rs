@@ -80,6 +80,7 @@ pub async fn waive(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) ->
     (status = 200, description = "For the agency's `POST /v1/contests`", body = Text),
     (status = 409, description = "It is no purchase from her that has lost for good"),
     (status = 422, description = "That is no block id"),
+    (status = 503, description = "The wallet has not caught up since it started"),
 ))]
 pub async fn contest(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Text>, Problem> {
     Ok(Json(Text { text: wallet.phone.contest(id.parse()?).await?.to_string() }))

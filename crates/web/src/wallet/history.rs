@@ -78,7 +78,7 @@ pub async fn claim(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) ->
 /// The owner's last payment to each of her latest payees
 #[utoipa::path(get, path = "/v1/payees", responses(
     (status = 200, description = "Newest first", body = Vec<HistoryEntry>),
-    (status = 503, description = "One is not final, and the wallet has not caught up since it started"),
+    (status = 503, description = "The wallet has not caught up since it started, and may not sign, or one is not final"),
 ))]
 pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<HistoryEntry>>, Problem> {
     Ok(Json(wallet.phone.payees().await?))

@@ -99,7 +99,7 @@ impl<D: Disk> Wallet<D> {
             return None;
         }
         // Until she is ready the newest root keeps changing, and the next run will find it in any case.
-        let awaited = if earlier.at_ready.is_some() { earlier.highest_signed(node) } else { earlier.inherited_root };
+        let awaited = if earlier.at_ready.is_some() { earlier.highest_root(node) } else { earlier.inherited_root };
         Some(Roots { at_start: earlier.root_at_start, certified: earlier.certified_root, awaited })
     }
 

@@ -77,6 +77,7 @@ impl<D: Disk> Wallet<D> {
         if let Some(wallet) = node.role.wallet() {
             let waiting = wallet.open_entries().filter(|(_, it)| it.judgement.verdict == Verdict::Waiting);
             sends.extend(waiting.filter(|(_, it)| it.claim.is_some() && it.terms.is_none()).map(|(send, _)| send));
+            sends.extend(wallet.unmeasured_losses());
         } else if let Some(owner) = node.lattice().account(&cx.identity.address()) {
             let lattice = node.lattice();
             let blocks = lattice.unsettled_receives(owner).chain(lattice.unanchored(owner).iter().copied());
@@ -122,7 +123,8 @@ impl<D: Disk> Wallet<D> {
         }
         let is_ready = self.has_compared_chain(node) && node.role.view().head().is_some();
         let lacks_proofs = node.role.wallet().is_some_and(|wallet| wallet.has_proofs_to_recover(&cx.clock));
-        let has_all = is_ready && node.waiting_receives(cx) == 0 && self.lost_batch().is_empty() && !lacks_proofs;
+        let has_all =
+            is_ready && node.waiting_receives(cx) == 0 && self.unknown_sales(node, cx).is_empty() && !lacks_proofs;
         let (Some(account), clock) = (&mut self.account, &cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
         if has_all {

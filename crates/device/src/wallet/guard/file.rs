@@ -11,6 +11,8 @@ use kestrel_store::{Disk, File};
 use kestrel_wallet::View;
 use serde::{Deserialize, Serialize};
 
+use super::shown::{Finality, Names};
+
 const RECORD_BYTES: usize = 512;
 /// Bounds what is written for each block that the owner signs.
 const MOST_RECEIVES: usize = 256;
@@ -33,14 +35,10 @@ pub(super) struct Record {
     /// See [`kestrel_light::Record::FinalitySerial`]. A light wallet can hold a state root long before it learns what that
     /// settles, so `finality` alone does not show that its folder is old. A full node has its stand-in's.
     pub finality_serial: u64,
-}
-
-/// How far a device knew the ledger's checkpoints. A later ledger key counts for more than any number.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Finality {
-    /// The serial number of the last rotation of the ledger's key.
-    pub key_rotation: Option<u64>,
-    pub checkpoint: u64,
+    /// The named winners that the data folder holds. Up to folder format 11 the sector has zeros from here on, which read as none.
+    pub names: Names,
+    /// Those that a lost disk held, while the device waits for them.
+    pub lost_names: Option<Names>,
 }
 
 /// The unanchored receives at the end of the owner's chain. A receive is determined by its parent and its send.

@@ -1,13 +1,14 @@
 //! The guard: the owner's last signed block and the finality that she has been shown, kept outside the data folder.
 //!
 //! A restored data folder looks like any other. If the guard names a block that the folder lacks, the owner waits for that
-//! block and does not fork. If it names a later checkpoint, no earlier payment is shown as provisional until the device has
-//! caught up. A guard that is missing, torn or old itself shows nothing, so it never shortens a wait.
+//! block and does not fork. If it names a later checkpoint, or winners that the folder lacks, no earlier payment is shown as
+//! provisional until the device has those back. A guard that is missing, torn or old itself shows nothing, so it never shortens a wait.
 //!
 //! Unless the device is waiting for it, the guard follows the data folder, also downwards. So a plain restart adds no wait.
 //! Only the finality serial never falls. The folder's is raised to it, so that every earlier backup stays below.
 
 mod file;
+mod shown;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -18,7 +19,8 @@ use kestrel_sync::Timer;
 use kestrel_wallet::{LogEntry, Readiness, RunSource};
 
 pub use self::file::guard_file;
-use self::file::{Finality, GuardFile, Receives, Record};
+use self::file::{GuardFile, Receives, Record};
+use self::shown::{Finality, Shown};
 use crate::wallet::advising::LostSales;
 use crate::{Context, Node, Wallet};
 
@@ -36,26 +38,6 @@ pub(crate) struct Guard<D> {
     is_ahead: bool,
     /// The sends that a lost disk had accepted for a batch, until they are claimed or rejected here.
     lost_batch: Vec<BlockId>,
-}
-
-impl Finality {
-    fn at(network: &Network, checkpoint: u64) -> Self {
-        let handover = network.handover().and_then(|carrier| carrier.handover.as_ref());
-        Self { key_rotation: handover.map(|handover| handover.serial), checkpoint }
-    }
-
-    /// The checkpoint that settles as much under the ledger key that this network knows.
-    fn checkpoint_in(self, network: &Network) -> u64 {
-        let known = Self::at(network, 0).key_rotation;
-        if self.key_rotation > known {
-            return u64::MAX;
-        }
-        match network.successors().last() {
-            // A new key may never reach the old one's numbers, but it repeats what they settled.
-            Some(key) if self.key_rotation < known && self.checkpoint > key.after => key.repeats_to.max(key.after),
-            _ => self.checkpoint,
-        }
-    }
 }
 
 impl<D: Disk> Wallet<D> {
@@ -82,6 +64,12 @@ impl<D: Disk> Wallet<D> {
             record.block = Some(logged);
             receives.end_in(&*node.role.view(), logged);
         }
+        let in_folder = Shown::of(node);
+        if record.names.are_missing_from(&network, in_folder.winners) {
+            record.lost_names = Some(record.lost_names.map_or(record.names, |earlier| earlier.and(record.names)));
+            record.names = Default::default();
+        }
+        record.names.follow(&network, in_folder.winners);
         file.write(&network, &record, Some(&receives))?;
 
         if let (Some(block), Some(account)) = (record.block, &mut self.account)
@@ -89,8 +77,8 @@ impl<D: Disk> Wallet<D> {
         {
             account.owner.note_certified_block(&*node.role.view(), block);
         }
-        let has_old_light_log = node.role.wallet().is_some_and(|it| it.finality_serial() < record.finality_serial);
-        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > checkpoint_in_folder(node);
+        let has_old_light_log = in_folder.serial.is_some_and(|serial| serial < record.finality_serial);
+        let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > in_folder.checkpoint_in_folder;
         self.guard =
             Some(Guard { file, record, receives, written: record, is_unwritable: false, logged, is_ahead, lost_batch });
         self.await_guarded_finality(node);
@@ -175,13 +163,20 @@ impl<D: Disk> Wallet<D> {
         Ok(entries.iter().any(|entry| matches!(entry, LogEntry::Signed { block, .. } if network.id(block) == guarded)))
     }
 
-    /// Begins the wait for the guard's checkpoint, if the data folder lacks that. Call it again after a new ledger key.
+    /// Begins the wait for the guard's checkpoint and winners, if the data folder lacks those. Call it again after a new ledger key.
     pub(crate) fn await_guarded_finality(&mut self, node: &Node<D>) {
-        if let (Some(guard), Some(account)) = (&self.guard, &mut self.account)
-            && guard.is_ahead
-        {
-            account.earlier_finality.guarded_root = guard.record.finality.checkpoint_in(node.role.network());
+        let (Some(guard), Some(account)) = (&self.guard, &mut self.account) else { return };
+        let (guarded, network) = (&mut account.earlier_finality.guarded, node.role.network());
+        if guard.is_ahead {
+            guarded.checkpoint = guard.record.finality.checkpoint_in(network);
         }
+        guarded.names = guard.record.lost_names.map_or(0, |names| names.settled_by.checkpoint_in(network));
+    }
+
+    /// Whether the device again holds all the named winners that a lost disk did.
+    pub(crate) fn has_lost_names_back(&self, node: &Node<D>) -> bool {
+        let lost = self.guard.as_ref().and_then(|guard| guard.record.lost_names);
+        lost.is_some_and(|names| names.are_in(node.named_winners()))
     }
 
     /// The owner has chosen not to wait for the guard's checkpoint. The next flush takes that back to the data folder's.
@@ -228,7 +223,8 @@ impl<D: Disk> Wallet<D> {
         if let (Some(guard), Some(light)) = (&self.guard, node.role.serving_light_mut()) {
             light.raise_finality_serial(guard.record.finality_serial);
         }
-        let (logged, in_folder) = (self.owner().and_then(|owner| owner.last_logged()), checkpoint_in_folder(node));
+        let logged = self.owner().and_then(|owner| owner.last_logged());
+        let (in_folder, awaits_names) = (Shown::of(node).checkpoint_in_folder, self.awaits_lost_names());
         let (Some(guard), network) = (&mut self.guard, node.role.network()) else { return };
         if let Some(block) = logged
             && guard.logged != logged
@@ -247,42 +243,36 @@ impl<D: Disk> Wallet<D> {
         let is_beyond_folder = guard.record.finality.checkpoint_in(network) > in_folder;
         guard.is_ahead &= is_beyond_folder;
         // An overrule, a new ledger key or the end of a stand-in has left the folder behind, and it is no old one.
-        if is_beyond_folder && !guard.is_ahead {
+        if is_beyond_folder && !guard.is_ahead || guard.record.lost_names.is_some() && !awaits_names {
             self.keep_final(node, cx);
         }
     }
 
     /// Records the device's finality, which is durable by then. No client is told of it unless this succeeds.
     pub(crate) fn guard_finality(&mut self, node: &Node<D>) -> bool {
-        let (shown, in_folder) = (checkpoint_shown(node), checkpoint_in_folder(node));
+        let (shown, awaits_names) = (Shown::of(node), self.awaits_lost_names());
         let (Some(guard), network) = (&mut self.guard, node.role.network()) else { return true };
-        let guarded = guard.record.finality.checkpoint_in(network);
-        if guarded < shown || guarded > in_folder && !guard.is_ahead {
-            guard.record.finality = Finality::at(network, shown);
+        let record = &mut guard.record;
+        let guarded = record.finality.checkpoint_in(network);
+        if guarded < shown.checkpoint || guarded > shown.checkpoint_in_folder && !guard.is_ahead {
+            record.finality = Finality::at(network, shown.checkpoint);
         }
-        if let Some(wallet) = node.role.wallet() {
-            guard.record.finality_serial = guard.record.finality_serial.max(wallet.finality_serial());
+        record.finality_serial = record.finality_serial.max(shown.serial.unwrap_or(0));
+        record.names.follow(network, shown.winners);
+        if !awaits_names {
+            record.lost_names = None;
         }
         guard.save(network).is_ok()
+    }
+
+    fn awaits_lost_names(&self) -> bool {
+        self.account.as_ref().is_some_and(|account| account.earlier_finality.guarded.names > 0)
     }
 
     /// Whether the last write of the guard has failed. The owner then signs and accepts nothing, and each flush tries again.
     pub(crate) fn is_guard_unwritable(&self) -> bool {
         self.guard.as_ref().is_some_and(|guard| guard.is_unwritable)
     }
-}
-
-/// The last checkpoint on which an answer of this role can rest.
-fn checkpoint_shown<D: Disk>(node: &Node<D>) -> u64 {
-    let counted = node.full().map_or(0, |full| full.lattice.last_checkpoint().0);
-    let light = node.role.light().or_else(|| node.full()?.serving_stand_in());
-    counted.max(light.map_or(0, |light| light.root_of_finality))
-}
-
-/// The last checkpoint that the data folder knows of, in the log of either role or of a stand-in.
-fn checkpoint_in_folder<D: Disk>(node: &Node<D>) -> u64 {
-    let root = node.role.wallet().and_then(|wallet| wallet.root()).map_or(0, |root| root.number);
-    checkpoint_shown(node).max(root).max(node.role.other_role().awaited(node.role.network()))
 }
 
 impl<D: Disk> Guard<D> {
@@ -318,6 +308,8 @@ fn merge(network: &Network, owner: kestrel_lattice::Address, own: &[u8], others:
     for (other, other_receives) in others.iter().filter_map(|bytes| file::decode(network, owner, bytes)) {
         record.finality = record.finality.max(other.finality);
         record.finality_serial = record.finality_serial.max(other.finality_serial);
+        record.names = record.names.max(other.names);
+        record.lost_names = record.lost_names.max(other.lost_names);
         if other.block > record.block {
             (record.block, receives) = (other.block, other_receives);
         }

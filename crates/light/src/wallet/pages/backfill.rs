@@ -2,7 +2,7 @@
 //!
 //! A receive names only the id of its send, so the sends are fetched. And a leaf shows only part of a long list, so a receive
 //! of which it does not speak may be a loss. A full node sends the missing items with that page of her chain. The wallet asks
-//! for both when it has nothing else to ask, and nothing waits for them.
+//! for both when it has nothing else to ask. Until they have come, she does not know how much she has lost.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -87,6 +87,13 @@ impl LightWallet {
         let is_reading = self.payments.memory.lacking().is_some() || self.pages.current(Purpose::OwnBranch).is_some();
         let is_looking_up = self.lookups.is_fetching_any() || self.may_lack_rejected_incomes();
         is_reading || is_looking_up || may_list_claims || !self.payments.unseen.is_empty()
+    }
+
+    /// The sends that she has claimed and may have lost for good, and whose amounts are still to be fetched.
+    pub fn unmeasured_losses(&self) -> impl Iterator<Item = BlockId> {
+        // Only the rejected ones are final before their sends have come.
+        let is_rejected = |send: &BlockId| self.payments.get(send).is_some_and(|entry| entry.judgement.is_final);
+        self.payments.unseen.iter().copied().filter(is_rejected).chain(self.payments.sends_of_hidden_claims())
     }
 
     pub(super) fn list_old_payment(&mut self, send: BlockId, page: &Run) {
