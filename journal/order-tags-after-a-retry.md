@@ -31,3 +31,5 @@ A calendar that is behind the ledger's may pass through the same minutes after e
 
 ## Cost
 A start costs 6 more bytes, 8 for each further send in that minute, and one more send with an exact minute, which its stall claims at once.
+
+`merge.py` on `economy.py halves --scale 0.005 --seed 90412`, one run each, put 42,830 bytes on the link against 36,060 at 7fb22dc0, which is 19% more.
