@@ -61,14 +61,14 @@ def provisional_loss_of_a_guarded_sale_frees_the_limit(binary: Path, trigger: bo
 
 @case
 def provisional_loss_frees_a_light_stalls_limit(binary: Path, trigger: bool) -> tuple[bool, str]:
-    with running(binary, market("s"), grants={"m": 2}) as mesh:
+    with running(binary, market("s"), grants={"m": 3}) as mesh:
         return sell_again(mesh, "s", lose_batched_sale(mesh, "s", is_final=not trigger))
 
 
 @case
 def change_to_a_light_wallet_forgets_the_loss(binary: Path, trigger: bool) -> tuple[bool, str]:
     """That loss is final and counted. She restarts on her own folder, with the trigger with `--light`."""
-    with running(binary, market("fs"), grants={"m": 2}) as mesh:
+    with running(binary, market("fs"), grants={"m": 3}) as mesh:
         sale, stall = lose_batched_sale(mesh, "fs", is_final=True), mesh.nodes["fs"]
         need(lambda: stall.money().get("lost") == 8999, "loss")
         settled(stall)
@@ -79,7 +79,7 @@ def change_to_a_light_wallet_forgets_the_loss(binary: Path, trigger: bool) -> tu
 def drown(binary: Path, name: str, uplink_drops: bool) -> tuple[bool, str]:
     """Her phone drowns, and she is restored at a kiosk. Then the customer comes to town. With the trigger the uplink
     is down at that moment, and returns. Either way the rejection is final before her next sale."""
-    with running(binary, market(name), grants={"m": 2}) as mesh:
+    with running(binary, market(name), grants={"m": 3}) as mesh:
         mesh.cut(f"h-m h-{name}")
         sale, (stall, gateway) = serve_doomed_sale(mesh, name, 1), mesh[f"{name} G"]
         mesh.cut(f"m-{name}")
