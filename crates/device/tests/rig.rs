@@ -1,5 +1,7 @@
 //! Devices that are woken only when they ask to be, joined by links with a delay.
 
+mod processors;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,8 @@ use kestrel_light::Destination;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, Identity, Order, Refusal};
+
+use self::processors::Processors;
 
 /// Device 0 is always the ledger.
 pub const LEDGER: usize = 0;
@@ -55,6 +59,8 @@ pub struct Mesh {
     /// Whether an urgent message overtakes the others on a slow link.
     pub has_lanes: bool,
     pub on_send: Observer,
+    /// With none, every device runs as soon as it wants to.
+    pub processors: Option<Processors>,
     meddler: Meddler,
     nodes: Vec<Node>,
     links: BTreeMap<Peer, [usize; 2]>,
@@ -106,6 +112,7 @@ impl Mesh {
             has_lanes: false,
             meddler: Box::new(|_, _, message| vec![message]),
             on_send: Box::new(|_, _, _, _| {}),
+            processors: None,
             nodes: Vec::new(),
             links: BTreeMap::new(),
             flying: VecDeque::new(),
@@ -460,15 +467,18 @@ impl Mesh {
 
     pub fn step(&mut self) {
         self.now += DELAY;
+        if let Some(mut processors) = self.processors.take() {
+            self.take_turns(&mut processors);
+            self.processors = Some(processors);
+            return self.settle_if_due();
+        }
         while let Some((_, peer, to, bytes)) = self.flying.pop_front_if(|(at, ..)| *at <= self.now) {
             if self.links.contains_key(&peer) {
                 let now = self.uptime(to);
                 self.timed(to, |device| device.receive(peer, &bytes, now));
             }
         }
-        if self.is_settling && self.now >= self.settled_at + CHECKPOINT_INTERVAL {
-            self.settle();
-        }
+        self.settle_if_due();
         for node in 0..self.nodes.len() {
             let now = self.uptime(node);
             if self.paused != Some(node) && self[node].wake_at().is_some_and(|at| at <= now) {
@@ -497,7 +507,10 @@ impl Mesh {
     }
 
     /// Plays the database's part.
-    fn settle(&mut self) {
+    fn settle_if_due(&mut self) {
+        if !self.is_settling || self.now < self.settled_at + CHECKPOINT_INTERVAL {
+            return;
+        }
         self.settled_at = self.now;
         let lattice = self[LEDGER].lattice();
         let (heads, (number, prev)) = (lattice.propose(20_000).heads, lattice.last_checkpoint());

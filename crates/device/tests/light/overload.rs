@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
 use kestrel_lattice::{BlockId, Keyring};
-use kestrel_light::{Message as Light, Way};
+use kestrel_light::{Confirmation, Destination, Message as Light, Report, Way};
 use kestrel_wallet::Check;
 
 use super::routes::claim_to_be_the_ledger;
@@ -339,4 +339,55 @@ fn under_overload_an_idle_watch_stays_with_a_silent_kiosk_and_one_with_a_payment
     let send = mesh.pay(wallet, kiosk, 5);
     overload_for(&mut mesh, wallet + 1, 10, |_| true);
     assert!(routed.get() > 0 && mesh.is_final(wallet, &send));
+}
+
+#[test]
+fn a_relay_does_not_wake_for_each_query_that_waits_at_it() {
+    let (mut mesh, relay, payers) = (Mesh::new(&format!("LG{}", "l".repeat(12))), 2, 4..14);
+    mesh.chain(&[LEDGER, GATEWAY, relay, 3]);
+    payers.clone().for_each(|payer| mesh.join(3, payer));
+    mesh.wait(60);
+    mesh.drop_routed_queries_from(relay);
+    for payer in payers.clone() {
+        mesh.pay(payer, 3, 5);
+        (0..13).for_each(|_| mesh.step());
+    }
+    overload_for(&mut mesh, payers.end, 40, |_| true);
+    let mut wake_ups = std::collections::BTreeSet::new();
+    for _ in 0..6 {
+        (GATEWAY..payers.end).for_each(|device| mesh[device].note_overload());
+        mesh.throughout(5, |mesh| {
+            wake_ups.insert(mesh[relay].wake_at());
+            true
+        });
+    }
+    assert!(wake_ups.len() < 30, "{} wake-ups in 30 s", wake_ups.len());
+}
+
+/// A gateway that has just begun to lag answers in its own name, though its route still leads to the ledger.
+#[test]
+fn an_overloaded_relay_asks_again_after_a_lesser_answer() {
+    let (mut mesh, payer) = (Mesh::new("LGll"), 3);
+    mesh.chain(&[LEDGER, GATEWAY, 2, payer]);
+    mesh.wait(60);
+    let (network, key) = (mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone());
+    let (certificate, has_lagged) = (mesh.certificate(GATEWAY, u32::MAX), Rc::new(Cell::new(false)));
+    let (payers_address, lagged) = (mesh.address(payer), has_lagged.clone());
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Report(label, report)) if from == GATEWAY && !lagged.get() => {
+            let said = &report.signed.confirmation;
+            if said.counter > 1 || said.head.is_none_or(|head| head.account != payers_address) {
+                return vec![Light::Report(label, report).into()];
+            }
+            lagged.set(true);
+            let lesser = Confirmation { destination: Destination::Certified, ..said.clone() };
+            let report = Report::sign(&network, &key, Some(certificate), lesser, report.evidence);
+            vec![Light::Report(label, Box::new(report)).into()]
+        }
+        _ => vec![message],
+    });
+    (GATEWAY..=payer).for_each(|device| mesh[device].note_overload());
+    let send = mesh.pay(payer, 2, 5);
+    overload_for(&mut mesh, payer + 1, 10, |_| true);
+    assert!(has_lagged.get() && mesh.is_final(payer, &send));
 }

@@ -89,6 +89,14 @@ impl Heartbeats {
         if self.is_live() { Some(self.newest.as_ref()?.heartbeat) } else { None }
     }
 
+    /// Whether the newest has lapsed only if the time counts in which this device was short of processor time.
+    pub fn may_be_held_up(&self, clock: &Clock) -> bool {
+        self.newest.as_ref().is_some_and(|newest| {
+            let lifetime = Timer::LiveHeartbeat.period();
+            clock.now() >= newest.at + lifetime && !clock.is_fallback_due(newest.at, lifetime)
+        })
+    }
+
     pub fn has_heard_any(&self) -> bool {
         self.newest.is_some()
     }

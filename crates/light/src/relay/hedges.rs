@@ -15,36 +15,45 @@ use kestrel_sync::{Clock, Peer, Timer};
 pub(super) struct Hedges(BTreeMap<Option<Peer>, Pause>);
 
 struct Pause {
-    until: Duration,
+    since: Duration,
+    length: Duration,
     /// The hedges that have gone before without being of use.
     repeats: u32,
 }
 
+impl Pause {
+    fn until(&self, clock: &Clock) -> Duration {
+        clock.fallback_at(self.since, self.length)
+    }
+}
+
 impl Hedges {
     pub fn is_allowed(&self, clock: &Clock, asker: Option<Peer>) -> bool {
-        self.allowed_at(clock, asker).is_none_or(|at| at <= clock.now())
+        self.allowed_at(clock, asker) <= clock.now()
     }
 
     /// When the asker's pause ends.
-    pub fn allowed_at(&self, clock: &Clock, asker: Option<Peer>) -> Option<Duration> {
-        if asker.is_some() && clock.is_overloaded() {
-            return self.0.iter().filter(|(asker, _)| asker.is_some()).map(|(_, pause)| pause.until).max();
-        }
-        Some(self.0.get(&asker)?.until)
+    pub fn allowed_at(&self, clock: &Clock, asker: Option<Peer>) -> Duration {
+        let is_shared = asker.is_some() && clock.is_overloaded();
+        let pauses = self.0.iter().filter(|(other, _)| **other == asker || is_shared && other.is_some());
+        pauses.map(|(_, pause)| pause.until(clock)).max().unwrap_or_default()
     }
 
     pub fn note_sent(&mut self, clock: &Clock, asker: Option<Peer>) {
-        self.0.retain(|_, pause| clock.now() < pause.until + Timer::LongestHedge.period());
+        self.0.retain(|_, pause| clock.now() < pause.until(clock) + Timer::LongestHedge.period());
         let repeats = self.0.get(&asker).map_or(0, |pause| pause.repeats + 1);
         let first_pause = if clock.is_overloaded() { Timer::LongestHedge } else { Timer::Hedge };
-        let until = clock.now() + first_pause.backoff(Timer::LongestHedge, repeats);
-        self.0.insert(asker, Pause { until, repeats });
+        let length = first_pause.backoff(Timer::LongestHedge, repeats);
+        self.0.insert(asker, Pause { since: clock.now(), length, repeats });
     }
 
     /// A hedge has outrun the link that had the query first.
     pub fn note_useful(&mut self, clock: &Clock, asker: Option<Peer>) {
         if let Some(pause) = self.0.get_mut(&asker) {
-            *pause = Pause { until: pause.until.min(clock.now() + Timer::Hedge.period()), repeats: 0 };
+            pause.repeats = 0;
+            if pause.until(clock) > clock.fallback_at(clock.now(), Timer::Hedge.period()) {
+                (pause.since, pause.length) = (clock.now(), Timer::Hedge.period());
+            }
         }
     }
 }

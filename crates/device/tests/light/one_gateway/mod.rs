@@ -7,6 +7,7 @@
 //! and `valley` run only if they are named.
 
 mod map;
+mod starved;
 mod stress;
 
 use std::cell::RefCell;
