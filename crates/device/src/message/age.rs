@@ -103,6 +103,11 @@ pub(crate) enum Heads {
 }
 
 impl Challenge {
+    /// What its asks cost an uplink, in askers. The digest of each comes back with the stamp.
+    pub(crate) fn weight(&self) -> usize {
+        self.askers().count() + 2 * self.asks.len()
+    }
+
     pub(crate) fn askers(&self) -> impl Iterator<Item = Asker> {
         self.asks.iter().flat_map(|ask| ask.0.iter().copied())
     }

@@ -1,11 +1,11 @@
 //! A crowd's head queries end at the nearest certified node, which answers in the ledger's name on a stamp.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{AgeMessage, Message};
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Hash};
 use kestrel_light::{Destination, Message as Light};
 use kestrel_store::MemoryDisk;
 
@@ -361,4 +361,93 @@ fn kiosk_that_has_become_a_gateway_does_not_answer_an_outdated_asker_by_itself()
     mesh.throughout(60, |mesh| !mesh[OWNER].may_sign() || holds(mesh, &paid));
     mesh.stop_meddling();
     mesh.within(120, |mesh| mesh[OWNER].may_sign() && holds(mesh, &paid));
+}
+
+/// The challenge of a cheat, with 1,024 askers that it has made up.
+fn challenge_with_invented_askers(round: u8) -> Message {
+    // Two tags, the digest, no accounts and four asks.
+    let mut bytes = [&[9, 0][..], &[round; 16], &[0, 4]].concat();
+    for ask in 0..4 {
+        bytes.extend([0x80, 2]);
+        (0..=u8::MAX).for_each(|asker| bytes.extend([round, ask, asker, 1, 2, 3, 0]));
+    }
+    Message::decode(&bytes).filter(|it| matches!(it, Message::Age(AgeMessage::Challenge(_)))).unwrap()
+}
+
+#[test]
+fn one_neighbours_challenges_fill_neither_the_uplink_nor_the_leases() {
+    for (kind, most_bytes) in [('F', 200_000), ('l', 5_000)] {
+        let (mut mesh, cheat) = (Mesh::new(&format!("LGllFGlll{kind}")), WALKER + 1);
+        mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, PARENT, KIOSK]);
+        mesh.join(GATEWAY, cheat);
+        mesh.wait(30);
+        let bytes = Rc::new(Cell::new(0));
+        let counter = bytes.clone();
+        mesh.on_send = Box::new(move |_, to, message, bytes| {
+            if to == LEDGER && matches!(message, Message::Age(_)) {
+                counter.update(|count| count + bytes);
+            }
+        });
+        for round in 0..120 {
+            mesh.say(cheat, GATEWAY, challenge_with_invented_askers(round));
+            mesh.wait(1);
+        }
+        assert!(bytes.get() < most_bytes, "{} bytes on the uplink", bytes.get());
+        let seen = watch(&mut mesh, |_, _, message| Some(message));
+        start_in_crowd(&mut mesh, MemoryDisk::default());
+        mesh.within(13, |mesh| mesh[OWNER].may_sign() && mesh[NEIGHBOUR].may_sign());
+        assert_eq!((seen.stamped.get(), seen.routed.get()), (2, 0));
+    }
+}
+
+/// The query comes while the gateway has no route. A full disk holds its answer back until the route has returned.
+#[test]
+fn a_gateway_that_gets_its_route_back_asks_the_ledger_before_it_answers_in_its_name() {
+    let mut mesh = village_with(0);
+    let (paid, old) = pay_walker(&mut mesh);
+    mesh.is_settling = false;
+    let (query, heads) = (Rc::new(RefCell::new(None)), Rc::new(RefCell::new(Vec::new())));
+    let is_kept_from_gateway = Rc::new(Cell::new(true));
+    let (caught, named, is_kept) = (query.clone(), heads.clone(), is_kept_from_gateway.clone());
+    let (network, digest) = (mesh.town.fixture.network.clone(), Cell::new(Hash::default()));
+    mesh.meddle(move |from, to, message| {
+        match &message {
+            Message::Light(Light::Query { query, .. }) if from == ROAD && query.question.is_head_query() => {
+                if digest.get() == Hash::default() {
+                    digest.set(query.digest(&network));
+                    caught.replace(Some(message));
+                }
+                return Vec::new();
+            }
+            Message::Light(Light::Report(_, report)) if from == GATEWAY => {
+                let confirmation = &report.signed.confirmation;
+                if confirmation.destination == Destination::Ledger && confirmation.query == digest.get() {
+                    named.borrow_mut().extend(confirmation.head);
+                }
+            }
+            Message::Light(Light::Cancel(_)) if from == ROAD => return Vec::new(),
+            _ if to == GATEWAY && brings_blocks(&message) && is_kept.get() => return Vec::new(),
+            _ => {}
+        }
+        vec![message]
+    });
+    deliver(&mut mesh, &paid, LEDGER);
+    mesh.cut_off(WALKER);
+    mesh.start_from(OWNER, old);
+    mesh.join(ROAD, OWNER);
+    mesh.within(30, |_| query.borrow().is_some());
+
+    mesh.say(LEDGER, GATEWAY, Light::Route(None));
+    mesh.within(5, |mesh| mesh.route(GATEWAY) == Some((Destination::Certified, 0)));
+    mesh.disk(GATEWAY).set_room(Some(0));
+    mesh.pay(ROAD, KIOSK, 1);
+    mesh.within(5, |mesh| mesh[GATEWAY].is_storage_full());
+    mesh.say(ROAD, GATEWAY, query.take().unwrap());
+    let route = mesh[LEDGER].route().cloned();
+    mesh.say(LEDGER, GATEWAY, Light::Route(route));
+    mesh.wait(2);
+    mesh.disk(GATEWAY).set_room(None);
+    is_kept_from_gateway.set(false);
+    mesh.within(30, |_| !heads.borrow().is_empty());
+    assert_eq!(*heads.borrow(), [paid]);
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash};
-use kestrel_light::{Arrival, Question};
+use kestrel_light::{Arrival, LedgerWord, Question};
 use kestrel_sync::Peer;
 
 use crate::message::age::{Heads, MOST_ACCOUNTS};
@@ -40,15 +40,15 @@ enum Stage {
     /// Its asker is in the challenge that left on this link at this time.
     Challenged(Peer, Duration),
     /// The ledger has answered, and has named this block if the gateway lacked it.
-    Vouched(Option<BlockId>),
+    Vouched(LedgerWord, Option<BlockId>),
 }
 
 impl Stage {
-    fn wants_challenge(self, uplink: Peer) -> bool {
+    fn wants_challenge(self, now: Duration, uplink: Peer) -> bool {
         match self {
             Self::New => true,
             Self::Challenged(peer, _) => peer != uplink,
-            Self::Vouched(_) => false,
+            Self::Vouched(word, _) => word.is_stale(now),
         }
     }
 }
@@ -89,15 +89,15 @@ impl WaitingHeadQueries {
         self.confirmed.is_none_or(|confirmed| question <= confirmed)
     }
 
-    pub fn wants_challenge(&self, uplink: Peer) -> bool {
-        self.queue.iter().any(|query| query.stage.wants_challenge(uplink))
+    pub fn wants_challenge(&self, now: Duration, uplink: Peer) -> bool {
+        self.queue.iter().any(|query| query.stage.wants_challenge(now, uplink))
     }
 
     /// The askers to name in the challenge that leaves now.
     pub fn challenge(&mut self, uplink: Peer, now: Duration) -> Vec<Address> {
         let most = if self.is_ledger_unready { 1 } else { MOST_ACCOUNTS };
         let mut askers = BTreeSet::new();
-        for query in self.queue.iter_mut().filter(|query| query.stage.wants_challenge(uplink)) {
+        for query in self.queue.iter_mut().filter(|query| query.stage.wants_challenge(now, uplink)) {
             if askers.len() < most || askers.contains(&query.question.asker) {
                 askers.insert(query.question.asker);
                 query.stage = Stage::Challenged(uplink, now);
@@ -113,8 +113,8 @@ impl WaitingHeadQueries {
             self.is_ledger_unready = *heads == Heads::Unknown;
             match heads {
                 Heads::Later(heads) if at == sent_at => {
-                    query.stage =
-                        Stage::Vouched(heads.iter().find(|head| head.account == query.question.asker).copied());
+                    let head = heads.iter().find(|head| head.account == query.question.asker).copied();
+                    query.stage = Stage::Vouched(LedgerWord { asked_at: at, checkpoint: 0, leased_to: None }, head);
                 }
                 _ if at <= sent_at => query.stage = Stage::New,
                 _ => {}
@@ -129,10 +129,20 @@ impl WaitingHeadQueries {
     }
 
     /// Those that a gateway may answer. `has_reached` says whether its copy of a chain is at least as long as that block's.
-    pub fn take_vouched(&mut self, has_reached: impl Fn(&BlockId) -> bool) -> VecDeque<HeadQuery> {
-        let is_ready = |query: &HeadQuery| matches!(query.stage, Stage::Vouched(head) if head.iter().all(&has_reached));
-        let ready;
-        (ready, self.queue) = std::mem::take(&mut self.queue).into_iter().partition(is_ready);
+    pub fn take_vouched(
+        &mut self,
+        now: Duration,
+        has_reached: impl Fn(&BlockId) -> bool,
+    ) -> Vec<(HeadQuery, LedgerWord)> {
+        let mut ready = Vec::new();
+        for query in std::mem::take(&mut self.queue) {
+            match query.stage {
+                Stage::Vouched(word, head) if !word.is_stale(now) && head.iter().all(&has_reached) => {
+                    ready.push((query, word))
+                }
+                _ => self.queue.push_back(query),
+            }
+        }
         ready
     }
 }

@@ -13,7 +13,6 @@ use kestrel_sync::Peer;
 use super::leases::Holder;
 use crate::message::age::{AgeMessage, Ask, Asker, Challenge, Coverage, MOST_ASKERS};
 use crate::node::full::Full;
-use crate::node::full::serving::is_gateway;
 use crate::{Action, Context, Message};
 
 impl<D: Disk> Full<D> {
@@ -32,15 +31,10 @@ impl<D: Disk> Full<D> {
         // The askers would give up long before the backlog has come, and each would then ask across the bridge.
         let root = if self.bridge.has_backlog() { u64::MAX } else { proved };
         for query in self.serving.kiosk_queries.take_ready(cx.clock.now(), root) {
-            let stamped = query.stamp();
-            // It has become a gateway since, so its own answer would pass for the ledger's.
-            if stamped.is_none() && is_gateway(cx) {
-                self.serving.head_queries.push(query.arrival, query.question, query.digest);
-                continue;
-            }
-            self.serving.server.add(&cx.clock, query.arrival, query.question, query.digest);
-            if let Some((asker, checkpoint)) = stamped {
-                self.serving.server.note_stamped(&query.arrival, asker.seq, checkpoint);
+            let (server, word) = (&mut self.serving.server, query.word());
+            match word {
+                Some(word) => server.add_with_word(&cx.clock, query.arrival, query.question, query.digest, word),
+                None => server.add(&cx.clock, query.arrival, query.question, query.digest),
             }
         }
     }

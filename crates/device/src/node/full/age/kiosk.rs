@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::Hash;
-use kestrel_light::{Arrival, Question};
+use kestrel_light::{Arrival, LedgerWord, Question};
 use kestrel_sync::{Peer, Timer};
 
 use crate::message::age::{Ask, Asker, MOST_ACCOUNTS};
@@ -43,9 +43,10 @@ enum Stage {
 }
 
 impl KioskQuery {
-    /// Its asker and the stamp's checkpoint, if the answer may be in the ledger's name.
-    pub fn stamp(&self) -> Option<(Asker, u64)> {
-        if let Stage::Stamped(_, checkpoint) = self.stage { Some((self.asker, checkpoint)) } else { None }
+    /// What lets the answer be in the ledger's name.
+    pub fn word(&self) -> Option<LedgerWord> {
+        let Stage::Stamped(asked_at, checkpoint) = self.stage else { return None };
+        Some(LedgerWord { asked_at, checkpoint, leased_to: Some(self.asker.seq) })
     }
 
     fn wants_challenge(&self, now: Duration, upstream: Peer) -> bool {

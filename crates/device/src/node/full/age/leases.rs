@@ -4,7 +4,7 @@
 //! The lease ends with a notice when the node gets a later block of that account, or a notice from the next node up. A notice
 //! only sends a wallet to the gateway, so it needs no signature.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::Address;
@@ -12,8 +12,8 @@ use kestrel_sync::{Peer, Timer};
 
 use crate::message::age::{Asker, MOST_ACCOUNTS};
 
-/// One holder may have so many. Any further one ends at once.
-const MOST_A_HOLDER: usize = 1 << 14;
+/// One holder may have so many, which is a catchment's and all that one key's budget allows. Any further one ends at once.
+const MOST_A_HOLDER: usize = 1 << 15;
 
 /// Who is told when a lease ends.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +28,7 @@ pub(super) struct Leases {
     /// When each expires.
     held: BTreeMap<Asker, BTreeMap<Holder, Duration>>,
     /// Each holder's askers, in the order in which they expire.
-    by_holder: BTreeMap<Holder, VecDeque<(Duration, Asker)>>,
+    by_holder: BTreeMap<Holder, BTreeSet<(Duration, Asker)>>,
     /// The next node towards the ledger, and the askers that it has not been sent.
     upstream: Option<Peer>,
     unsent: BTreeSet<Asker>,
@@ -40,16 +40,25 @@ impl Leases {
         self.held.is_empty()
     }
 
-    /// A query may wait for its answer until the stamp is stale, and stands for its lifetime after that.
+    /// A query may wait for its answer until the stamp is stale, and stands for its lifetime after that. A repeat renews the lease.
     pub fn grant(&mut self, now: Duration, holder: Holder, asker: Asker) {
-        let queue = self.by_holder.entry(holder).or_default();
-        if queue.len() == MOST_A_HOLDER {
+        let old = self.expiry(holder, asker);
+        let leases = self.by_holder.entry(holder).or_default();
+        if let Some(old) = old {
+            leases.remove(&(old, asker));
+        }
+        if leases.len() == MOST_A_HOLDER {
             return self.refuse(holder, asker);
         }
         let until = now + Timer::StaleAge.period() + Timer::QueryLifetime.period();
-        queue.push_back((until, asker));
+        leases.insert((until, asker));
         self.held.entry(asker).or_default().insert(holder, until);
         self.unsent.insert(asker);
+    }
+
+    /// When a holder's lease on an asker expires, if it has one.
+    pub fn expiry(&self, holder: Holder, asker: Asker) -> Option<Duration> {
+        self.held.get(&asker)?.get(&holder).copied()
     }
 
     /// Gives notice in place of a lease.
@@ -59,7 +68,8 @@ impl Leases {
 
     pub fn end(&mut self, asker: Asker) {
         self.unsent.remove(&asker);
-        for holder in self.held.remove(&asker).unwrap_or_default().into_keys() {
+        for (holder, until) in self.held.remove(&asker).unwrap_or_default() {
+            self.by_holder.entry(holder).or_default().remove(&(until, asker));
             self.refuse(holder, asker);
         }
     }
@@ -89,19 +99,17 @@ impl Leases {
     }
 
     fn drop_until(&mut self, holder: Holder, now: Duration) {
-        let Some(queue) = self.by_holder.get_mut(&holder) else { return };
-        while let Some(&(until, asker)) = queue.front().filter(|(until, _)| *until <= now) {
-            queue.pop_front();
-            let Some(holders) = self.held.get_mut(&asker) else { continue };
-            if holders.get(&holder) == Some(&until) {
-                holders.remove(&holder);
-            }
+        let Some(leases) = self.by_holder.get_mut(&holder) else { return };
+        while let Some(&(_, asker)) = leases.first().filter(|(until, _)| *until <= now) {
+            leases.pop_first();
+            let holders = self.held.get_mut(&asker).expect("both lists have each lease");
+            holders.remove(&holder);
             if holders.is_empty() {
                 self.held.remove(&asker);
                 self.unsent.remove(&asker);
             }
         }
-        if queue.is_empty() {
+        if leases.is_empty() {
             self.by_holder.remove(&holder);
         }
     }
@@ -129,5 +137,24 @@ impl Leases {
     /// As many of those as one ask holds.
     pub fn take_unsent(&mut self) -> Vec<Asker> {
         std::iter::from_fn(|| self.unsent.pop_first()).take(MOST_ACCOUNTS).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_catchment_that_keeps_asking_keeps_its_leases() {
+        let (mut leases, gateway) = (Leases::default(), Holder::Child(Peer(1)));
+        let askers = Vec::from_iter((0..6_667).map(|seq| Asker::new(&Address([1; 32]), seq)));
+        for round in 0..20 {
+            let now = Timer::StaleAge.period() * round;
+            leases.expire(now);
+            askers.iter().for_each(|asker| leases.grant(now, gateway, *asker));
+            assert!(leases.take_ended().is_empty(), "some were refused in round {round}");
+        }
+        leases.expire(Duration::MAX);
+        assert!(leases.is_empty() && leases.by_holder.is_empty());
     }
 }

@@ -34,6 +34,25 @@ impl<D: Disk> Node<D> {
         self.full()?.age.get(now)
     }
 
+    /// Charges a neighbour for a challenge's asks, since each asker takes bytes of the uplink and a lease at every node on the way.
+    ///
+    /// One that is over its budget loses its asks, and their wallets go to the gateway. It still gets its stamp, or whoever is
+    /// behind an honest kiosk could make that stale. The ledger passes nothing on, so it charges nothing.
+    pub(crate) fn meter_asks(&mut self, cx: &Context<D>, peer: Peer, weight: usize, message: &mut Message) {
+        let Message::Age(AgeMessage::Challenge(challenge)) = message else { return };
+        let Some(full) = self.role.full_mut().filter(|full| full.ledger.is_none()) else { return };
+        let (age, now, sender) = (&mut full.age, cx.clock.now(), cx.address_of(peer));
+        if age.askers.left(now, &sender) >= weight as u64 {
+            return age.askers.spend(now, sender, weight as u64);
+        }
+        for asker in challenge.askers() {
+            if age.leases.expiry(Holder::Child(peer), asker).is_none() {
+                age.leases.refuse(Holder::Child(peer), asker);
+            }
+        }
+        challenge.asks.clear();
+    }
+
     pub(crate) fn hear_age_message(&mut self, cx: &mut Context<D>, peer: Peer, message: AgeMessage) {
         let Some(full) = self.role.full_mut() else { return };
         match message {
@@ -65,7 +84,7 @@ impl<D: Disk> Node<D> {
 impl<D: Disk> Full<D> {
     fn challenge(&mut self, cx: &mut Context<D>, upstream: Peer) {
         let is_uplink = cx.neighbours.get(&upstream).is_some_and(|it| it.key == *self.lattice.network().ledger());
-        let asks_for_heads = is_uplink && self.serving.head_queries.wants_challenge(upstream);
+        let asks_for_heads = is_uplink && self.serving.head_queries.wants_challenge(cx.clock.now(), upstream);
         let has_ask = self.serving.kiosk_queries.wants_challenge(cx.clock.now(), upstream);
         self.age.leases.set_upstream(upstream);
         let has_askers = asks_for_heads || has_ask || self.age.leases.has_unsent();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Network};
-use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use super::leases::Leases;
 use crate::message::age::{
@@ -13,6 +13,8 @@ use crate::message::age::{
 
 /// So many of one child's challenges wait for this node's next.
 const CHALLENGES_A_CHILD: usize = 4;
+/// The askers that one key may name: at once, which is a whole catchment twice over, and then in a second, which is a fiftieth of an uplink.
+const ASKERS: (u32, u32) = (1 << 14, 24);
 
 /// How long ago the ledger last answered a full node.
 pub(crate) struct Age {
@@ -30,6 +32,7 @@ pub(crate) struct Age {
     /// Whether its last had an ask of its own.
     has_asked_last: bool,
     pub(super) leases: Leases,
+    pub(super) askers: Meter,
     /// How many blocks, held and unrooted, have been compared with the leases.
     pub(super) reviewed: (u32, u64),
 }
@@ -76,6 +79,7 @@ impl Age {
             passed_over: None,
             has_asked_last: false,
             leases: Leases::default(),
+            askers: Meter::new(ASKERS.0, Duration::from_secs(1) / ASKERS.1),
             reviewed: (0, 0),
         }
     }
