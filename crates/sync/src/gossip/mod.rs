@@ -289,7 +289,7 @@ impl Gossip {
         self.announcer.poll(clock, lattice, upstream, &mut self.out);
         let stepping = upstream.filter(|peer| self.is_ledger_ahead(lattice, *peer));
         let is_bringing = |peer| self.awaits_slice || is_paused(peer) || stepping == Some(peer);
-        self.sources.poll(clock, lattice, &mut self.fetcher, upstream.is_some(), is_bringing);
+        self.sources.poll(clock, lattice, &mut self.fetcher, upstream, is_bringing);
         self.fetcher.poll(clock, lattice, &mut self.out);
         std::mem::take(&mut self.out)
     }

@@ -3,6 +3,9 @@
 //! A cheat can invent any number of them. So each peer is asked for each one once, the claimants' accounts take turns,
 //! and requests that find nothing are rate limited. Those that find something are free. A peer that gets the send
 //! later will announce it.
+//!
+//! A peer on the way to the ledger is asked for few. The feed brings what that holds at a few bytes a block, while a block that
+//! has come in a bundle takes 8 KB by itself, with its aggregate proof. See `journal/catching-up-by-gossip.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -15,6 +18,8 @@ use crate::{Clock, Meter, Peer, Timer};
 
 /// So many requests to one key may find nothing at once, and then one in each [`Timer::SourceMiss`].
 const MISSES: u32 = 128;
+/// The peers on the way to the ledger are asked for so many at once, and then for one in each [`Timer::SourceMiss`].
+const FROM_UPSTREAM: u32 = 4;
 /// The search for what one payment waits for looks at no more blocks than this.
 const MOST_VISITS: usize = 4096;
 
@@ -27,6 +32,7 @@ pub(super) struct Sources {
     marked_at: Duration,
     links: BTreeMap<Peer, Link>,
     misses: Meter,
+    from_upstream: Meter<()>,
 }
 
 #[derive(Default)]
@@ -37,12 +43,16 @@ struct Link {
     /// Every receive below this has had its turn.
     done: u32,
     open: Vec<BlockId>,
+    /// When checkpoints were last arriving from it.
+    fed_at: Option<Duration>,
 }
 
 impl Sources {
     pub fn new() -> Self {
         let (waiting, scanned, mark, marked_at, links) = Default::default();
-        Self { waiting, scanned, mark, marked_at, links, misses: Meter::new(MISSES, Timer::SourceMiss.period()) }
+        let misses = Meter::new(MISSES, Timer::SourceMiss.period());
+        let from_upstream = Meter::new(FROM_UPSTREAM, Timer::SourceMiss.period());
+        Self { waiting, scanned, mark, marked_at, links, misses, from_upstream }
     }
 
     pub fn link_up(&mut self, peer: Peer) {
@@ -69,16 +79,23 @@ impl Sources {
         clock: &Clock,
         lattice: &Lattice<impl BlockStore>,
         fetcher: &mut Fetcher,
-        is_fed: bool,
+        upstream: Option<Peer>,
         is_bringing: impl Fn(Peer) -> bool,
     ) {
-        self.scan(clock, lattice, if is_fed { Timer::FedMissingSource } else { Timer::MissingSource });
+        self.scan(clock, lattice, if upstream.is_some() { Timer::FedMissingSource } else { Timer::MissingSource });
         for (&peer, link) in &mut self.links {
             let key = fetcher.links[&peer].address;
             let ended = link.open.extract_if(.., |source| !fetcher.is_fetching(peer, *source));
             ended.filter(|source| lattice.find(source).is_some()).for_each(|_| self.misses.refund(key));
+            if upstream == Some(peer) {
+                link.fed_at = Some(clock.now());
+            }
+            // Checkpoints pause just when the ledger takes in a backlog.
+            let is_upstream = link.fed_at.is_some_and(|at| clock.now() < at + Timer::Hearsay.period());
             while link.done < self.scanned && !is_bringing(peer) {
-                if self.misses.left(clock.now(), &key) == 0 {
+                if self.misses.left(clock.now(), &key) == 0
+                    || is_upstream && self.from_upstream.left(clock.now(), &()) == 0
+                {
                     clock.wake_after(Timer::SourceMiss);
                     break;
                 }
@@ -88,6 +105,7 @@ impl Sources {
                 };
                 if let Some(source) = missing_source(lattice, at) {
                     self.misses.spend(clock.now(), key, 1);
+                    self.from_upstream.spend(clock.now(), (), is_upstream.into());
                     let is_capped = fetcher.capped.contains(clock.now(), &source.account);
                     if is_capped && !fetcher.reserves.has_room(clock.now(), lattice.address(account), source.account) {
                         continue;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Lattice, Ref};
+use kestrel_lattice::{BlockStore, Lattice, Ref, STEP_BLOCKS};
 
 use super::Context;
 use super::message::Status;
@@ -17,6 +17,9 @@ const ACCOUNTS_A_BACKOFF: u32 = 80_000;
 /// block is overdue only once so many checkpoints have passed it over, or after so many times the usual wait.
 const PASSING_CHECKPOINTS: u64 = 8;
 const WAITS_FOR_SLOW_LEDGER: u32 = 6;
+/// Every block is late while the ledger anchors a backlog, and a session would fetch the blocks that the feed has under way. That
+/// shows in a large checkpoint among the last [`PASSING_CHECKPOINTS`].
+const LARGE_CHECKPOINT: usize = STEP_BLOCKS / 2;
 
 pub(super) struct Trigger {
     link: LinkKind,
@@ -244,7 +247,11 @@ impl FinalityWatch {
             (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| (clock.now(), counted)));
         }
         *is_overdue = since.is_some_and(|(since, counted_then)| {
-            let is_ledger_slow = link == LinkKind::ToLedger && counted < counted_then + PASSING_CHECKPOINTS;
+            let mut latest = counted.saturating_sub(PASSING_CHECKPOINTS) + 1..=counted;
+            let is_ledger_slow = match link {
+                LinkKind::ToLedger => counted < counted_then + PASSING_CHECKPOINTS,
+                _ => latest.any(|number| lattice.anchored_by(number).len() >= LARGE_CHECKPOINT),
+            };
             let waits = if is_ledger_slow { WAITS_FOR_SLOW_LEDGER } else { 1 };
             clock.reached(since + Timer::OverdueBlock.period() * waits)
         });

@@ -204,6 +204,25 @@ fn invented_sources_cost_a_few_bytes_a_second_and_do_not_starve_a_real_one() {
     assert!(pair.bytes < 100 * 16, "{} bytes", pair.bytes);
 }
 
+/// The ledger has their receives before it has taken in the backlog with their sends, and it signs nothing meanwhile.
+#[test]
+fn few_sources_are_asked_of_the_peer_that_has_lately_brought_checkpoints() {
+    let (mut node, upstream, child) = (Node::new(200, &[1, 2]), Peer(1), Peer(2));
+    for who in 0..100 {
+        let source = BlockId { seq: 1, hash: Hash::MAX, ..node.open(100 + who) };
+        node.extend(node.open(who), [Body::Receive { source }], Some(who));
+    }
+    let mut asked = [0, 0];
+    for second in 0..60 {
+        for (peer, message) in node.poll(second.into(), if second < 10 { Some(upstream) } else { None }) {
+            if let Message::Want(wants) = message {
+                asked[usize::from(peer == child)] += wants.len();
+            }
+        }
+    }
+    assert!((1..=10).contains(&asked[0]) && asked[1] == 100, "{asked:?}");
+}
+
 #[test]
 fn an_invented_source_is_asked_for_only_once() {
     let mut pair = Pair::new();
