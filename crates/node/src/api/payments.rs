@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
 use kestrel_phone::{Awaited, Order, Payment, Phone};
@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Problem;
 
 const MOST_SECONDS: u64 = 60;
+const RETRY_AFTER_SECONDS: &str = "2";
 
 #[derive(Deserialize, ToSchema)]
 #[schema(as = Order)]
@@ -43,18 +44,21 @@ struct Request {
         (status = 409, description = "Nothing was signed. The key is unknown, but the wallet has lost the key of \
             `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
-        (status = 503, description = "The wallet may not sign yet, is asking whether the payee is enrolled, or an earlier payment of its is waiting. \
+        (status = 503, description = "The wallet may not sign yet, is asking whether the payee is enrolled, is behind with other orders, \
+            or an earlier payment of its is waiting. \
             An earlier call with this key may have paid. With `signed`, that or this one has"),
         (status = 507, description = "The disk is full"),
     ),
 )]
-pub async fn pay(
-    State(phone): State<Phone>,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Result<(StatusCode, Json<Payment>), Problem> {
+pub async fn pay(State(phone): State<Phone>, headers: HeaderMap, body: Bytes) -> Result<Response, Problem> {
+    if phone.handle().is_behind_with_orders() {
+        let advice = "this wallet is behind with other orders; call again later with the same key";
+        let refusal = Problem::new(StatusCode::SERVICE_UNAVAILABLE, advice).code("not-ready");
+        return Ok(([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)], refusal).into_response());
+    }
     let payment = phone.pay(order(&headers, &body)?).await?;
-    Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
+    let status = if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED };
+    Ok((status, Json(payment)).into_response())
 }
 
 /// Find out whether an order was paid, and sign nothing

@@ -114,7 +114,7 @@ impl Phone {
         };
         let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
-            match permit.use_for(self.handle.with(pay.clone())).await? {
+            match permit.use_for(self.handle.order(pay.clone())).await? {
                 // With no neighbour, no voucher is on its way.
                 Err(refusal @ Refusal::UncheckedPayee)
                     if self.handle.with(|device| device.peers().len()).await? == 0 =>
