@@ -336,3 +336,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A word without evidence, leases that filled, and challenges with no budget](stamps-and-their-budgets.md) |
 | | [Kiosks fetched a backlog at 8 KB a block](catching-up-by-gossip.md) |
 | | [A slow wallet whose client retried answered no call](slow-payer.md) |
+| | [A node asked for its next gap five minutes late](gap-filled-another-way.md) |
