@@ -337,3 +337,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Kiosks fetched a backlog at 8 KB a block](catching-up-by-gossip.md) |
 | | [A slow wallet whose client retried answered no call](slow-payer.md) |
 | | [A node asked for its next gap five minutes late](gap-filled-another-way.md) |
+| | [A light wallet sent a head without the blocks before it](light-head-without-its-chain.md) |
