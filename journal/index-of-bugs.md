@@ -321,6 +321,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An agency that had lost its books paid a lost phone](lost-phones-on-the-chain.md) |
 | | [The wrong answers that remained, and the tests that had got weaker](remaining-wrong-answers.md) |
 | | [Waivers, refunds and heirs were matched by guessing](orders-are-paid-once.md) |
+| | [An owner whose repayment was forced stayed in arrears](forced-repayment.md) |
 | | [A crowd's head queries end at the nearest certified node](stamped-heads.md) |
 | | [A query's debts, and the ledger's waits, cost more than was counted](debts-cost-more-than-counted.md) |
 | | [Why a catchment collapsed at 400 phones a core](catchment-recovery.md) |

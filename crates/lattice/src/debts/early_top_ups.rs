@@ -2,11 +2,13 @@
 //!
 //! The lien may yet take all that such a send lacks, and the agency would pay that to the payee. The wallet cannot wait, since
 //! the source may never come. So each cent has one payer. Those that the send failed to move because of income which has been
-//! made good since are *passable*, and only the wallet pays them. If the lien takes any, the agency refunds those to the payer,
-//! and they count as never forfeited. The settled blocks show both what is passable, and the wallet never tops up a forfeit that it knows of.
+//! made good since are *passable*, and only the wallet pays them. So is all of a repayment or a retry, whose payer is in arrears
+//! for it. If the lien takes any, the agency refunds those to the payer, and they count as never forfeited. The settled blocks
+//! show both what is passable, and the wallet never tops up a forfeit that it knows of.
 
 use std::collections::BTreeMap;
 
+use super::excuses::Charge;
 use super::sends::Send;
 use super::{Debt, Debts, forfeit_name, total};
 use crate::{Acct, BlockStore, Purpose, Ref};
@@ -71,7 +73,9 @@ impl<S: BlockStore> Debts<'_, S> {
         let settled = self.settled_view();
         let read = || {
             let charges = settled.charges(send.account, u32::MAX, |send| settled.missing(send));
-            BTreeMap::from_iter(charges.into_iter().map(|charge| (charge.send.at, charge.to_filled)))
+            let book = settled.book(send.account);
+            let cents = |it: &Charge| if book.is_stand_in(&it.send) { settled.missing(&it.send) } else { it.to_filled };
+            BTreeMap::from_iter(charges.iter().map(|charge| (charge.send.at, cents(charge))))
         };
         settled.book(send.account).passable.get_or_init(read).get(&send.at).copied().unwrap_or(0)
     }

@@ -464,6 +464,19 @@ def a_waiver_ends_a_debt_whose_repayment_has_bounced(w):
     assert w.has("A", "C") == [50, 0] and not w.ledger.is_flagged("A")
 
 
+@case(A=10, D=10)
+def a_forced_repayment_is_paid_again_and_its_forfeit_goes_back(w):
+    lose_purchase_and_all_money(w)
+    missing = w.buy("D", HAMLET, "A", 10)
+    w.tend(w.phone("A", HAMLET))
+    w.carry([w.view(HAMLET).chain["A"][-1].id], TOWN, sources=False), w.settle(), w.force()
+    w.wipe("A"), w.grant("A", 50), w.tend(w.phone("A")), w.settle()
+    assert missing.id not in w.ledger.blocks
+    assert w.has("A", "C") == [40, 10] and not w.ledger.is_flagged("A")
+    w.finish()
+    assert w.has("A", "C") == [50, 10] and not w.ledger.is_flagged("A")
+
+
 @case(A=10, X=10)
 def a_waiver_takes_no_excuse_from_a_later_purchase(w):
     w.say("owner", TOWN, "C", lose_purchase_and_all_money(w), WAIVED), w.meet()

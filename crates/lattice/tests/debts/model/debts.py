@@ -361,13 +361,15 @@ class View:
         return is_waived and self.fork(failed) <= winner.seq and not self.stands_in(winner)
 
     def passable(self, account):
-        """For each short send, the cents that it failed to move because of income that has been made good since.
-        Her wallet tops those up though the lien may yet take them, so the agency never pays them to the payee."""
+        """For each short send, the cents that it failed to move because of income that has been made good since,
+        or all of a stand-in's. Her wallet tops those up though the lien may yet take them, so the agency never pays
+        them to the payee."""
         if account in self.heir:
             return Counter()
         view = self.settled
         charges = view.charges(account, lambda b: view.shortfall(b) + view.forfeited(b))
-        return Counter({b.id: cents for b, cents, _ in charges if b.to not in (account, AGENCY)})
+        whole = [(b, view.shortfall(b) + view.forfeited(b) if view.stands_in(b) else cents) for b, cents, _ in charges]
+        return Counter({b.id: cents for b, cents in whole if b.to not in (account, AGENCY)})
 
     def early_top_ups(self, account):
         """What her wallet pays unasked of her stuck shortfalls."""
