@@ -79,4 +79,35 @@ describe("orders that are paid once", { concurrency: AT_ONCE }, () => {
     await tap(till, "Takings");
     await sees(till, ".takings li", /30\.00.*Sales: .?1/);
   });
+
+  for (const [role, kind] of [["light", LIGHT], ["full", {}]]) {
+    test(`a ${role} till that has not caught up does not take the last customer's payment for this one's`, async (t) => {
+      const { rig, gateway, stall, resident } = await market(t, kind);
+      await Promise.all([gateway.stop(), stall.stop()]);
+      await stall.start();
+      const till = await rig.open(stall.link, NARROW);
+      const { id } = await resident.payCode(await ask(till, "5.50"));
+      await stall.call("codes", { frames: (await resident.call(`history/${id}/code`)).frames });
+      await sees(till, "main", /5\.50.? came in/);
+      await tap(till, "Back");
+      await ask(till, "5.50");
+      await sees(till, "main", /5\.50.? came in for an earlier sale/);
+      await sees(till, "main", "Not paid yet");
+      assert.doesNotMatch(await till.locator("main").innerText(), /Do not ask for it again/);
+    });
+  }
+
+  test("a sale in two parts is one sale, and a refund says that it gives back one part", async (t) => {
+    const { stall, resident, till } = await market(t, LIGHT);
+    const code = await ask(till, "9");
+    const parts = [await resident.payCode(code, 400), await resident.payCode(code, 500)];
+    await sees(till, ".banner.accept", "9.00");
+    await isRefundable(stall, parts[0]);
+    await open(till, parts[0]);
+    await tap(till, "Refund this part");
+    await sees(till, ".refund .note", /one part of a sale of .?9\.00/);
+    await tap(till, "Done");
+    await tap(till, "Takings");
+    await sees(till, ".takings li", /9\.00.*Sales: .?1/);
+  });
 });

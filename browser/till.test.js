@@ -6,7 +6,21 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { GRANTS, LIGHT, NARROW, TODAY, ask, headline, market, paste } from "./market.js";
-import { AT_ONCE, Rig, sees, shot, tap, until } from "./rig.js";
+import { AT_ONCE, Rig, codeOn, sees, shot, tap, until } from "./rig.js";
+
+// A cheat who knows a later request's name pays for it, and deletes the note. Repeating his order then signs that afresh.
+const nameOfOil = async (stall) => new URLSearchParams((await stall.call("request?key=oil")).text.split("?")[1]).get("request");
+const payForOil = (payer, stall, request) => until(() => payer.call("payments", { to: stall.address, amount: 200, request }, { "Idempotency-Key": "rice" }));
+
+async function dropNotes(payer) {
+  await payer.stop();
+  rmSync(join(payer.rig.dir, payer.data, `notes-${payer.address}.log`));
+}
+
+async function askForOil(till) {
+  await till.evaluate(() => void (location.hash = "#/till?amount=200&key=oil"));
+  await codeOn(till);
+}
 
 /** Takes a picture in Arabic and one in English, each once the selector has appeared. */
 async function shots(page, name, selector) {
@@ -109,12 +123,18 @@ describe("the till", { concurrency: AT_ONCE }, () => {
   });
 
   test("a new note for a payment that the stall has had before does not answer her new code", async (t) => {
-    const { stall, resident, till } = await market(t);
-    const pay = (request) => resident.call("payments", { to: stall.address, amount: 200, request }, { "Idempotency-Key": "rice" });
-    const { id } = await until(pay);
-    await sees(till, ".total", "52.00");
-    const { request } = await resident.call("request/read", { text: await ask(till, "2") });
-    assert.equal((await pay(request)).id, id);
+    const { gateway, stall, resident, till } = await market(t);
+    const request = await nameOfOil(stall);
+    await stall.stop();
+    const { id } = await payForOil(resident, stall, request);
+    await Promise.all([dropNotes(resident), gateway.stop()]);
+    await gateway.start([resident]);
+    await resident.start([gateway]);
+    await stall.start([gateway]);
+    await until(async () => (await stall.call(`history/${id}`)).claimed);
+    assert.equal((await stall.call(`history/${id}`)).note, null);
+    await askForOil(till);
+    assert.equal((await payForOil(resident, stall, request)).id, id);
     await until(async () => (await stall.call(`history/${id}`)).note?.request === request);
     await sleep(1000);
     await tap(till, "may be an old payment");
@@ -128,17 +148,18 @@ describe("the till", { concurrency: AT_ONCE }, () => {
     const stall = await rig.phone(2);
     const cheat = await rig.phone(1, { peers: [stall] });
     await Promise.all([stall.ready(), cheat.ready()]);
+    const request = await nameOfOil(stall);
     await stall.stop();
-    const pay = (request) => until(() => cheat.call("payments", { to: stall.address, amount: 200, request }, { "Idempotency-Key": "rice" }));
     const restore = async (phone, backup) => {
       await phone.stop();
       rmSync(join(rig.dir, phone.data), { recursive: true });
       cpSync(join(rig.dir, backup), join(rig.dir, phone.data), { recursive: true });
     };
     // The cheat keeps a disk that has the payment, and lacks the stall's receive.
-    await pay();
+    await payForOil(cheat, stall, request);
+    await dropNotes(cheat);
     cpSync(join(rig.dir, cheat.data), join(rig.dir, "kept"), { recursive: true });
-    await stall.start([cheat]);
+    await stall.start([await cheat.start()]);
     const till = await rig.open(stall.link, NARROW);
     await till.locator(".history li.in a", { hasText: "2.00" }).tap();
     await sees(till, ".banner.accept");
@@ -147,9 +168,9 @@ describe("the till", { concurrency: AT_ONCE }, () => {
     await stall.ready();
     await till.goto("about:blank");
     await till.goto(stall.link);
-    const { request } = await stall.call("request/read", { text: await ask(till, "2") });
+    await askForOil(till);
     await cheat.start([stall]);
-    await pay(request);
+    await payForOil(cheat, stall, request);
     await sees(till, ".banner", "2.00");
     assert.equal(await headline(till), "Earlier sale");
   });

@@ -16,9 +16,13 @@ Both kinds of wallet, the payer's question, contests and compensation read it. T
 | A second heir repaid from her own money. Reimbursements and returns had the same mistake. | A debt is due only as far as each closed account on the way has forwarded its money. | `second_heir_repays_a_debt_from_her_own_money` |
 | A refund that had moved nothing was excused, and the takings counted it. | A refund is never excused, and the takings count what has reached the customer. | `short_refund_is_counted_as_paid…` |
 | A served sale was "Hand it over" again when its retry won. | A retry has the record of a served loser, if its note names that request or its seal has shown it. | `retry_of_a_served_sale…` |
+| A key that had paid no request passed for one. | It gets 422, unless the send's note names that request. | `key_of_a_plain_payment_passes_for_a_request` |
+| The first sale after a restore lost its request in the wallet log, so that only its note kept it from being paid again. The stricter check of keys showed that. | The sale's entry waits for its own send. | `the_first_sale_after_a_restore_keeps_its_request` |
 | The payer's wallet counted a refunded part, and her page said "Already paid". | Her wallet knows the refunds to her too. | `wallet_counts_a_refunded_part…`, `browser/paid-once.test.js` |
 | A rejected refund had advice. | It has none. | `a_refund_that_bounces…` |
+| The till offered an inheritance as a customer's payment. | It answers no request. | `what_an_heir_inherits_is_no_sale` |
 | A stall paid a provisional sale back by hand, and later refunded it too. | The page says when a refund is possible, and points out payments to that customer. | `browser/paid-once.test.js` |
+| A till that had not caught up took the last customer's payment for this one's. | A payment that came before, and names another request, is called another sale's. | the same |
 | A repayment that had lost, with nothing owed, looked like a second sale. | The page leaves it out. The API still lists it. | the same |
 | A repaid sale counted as none, and a sale in parts as several. | The takings count orders, and the page says when it refunds a part. | the same |
 
@@ -34,6 +38,8 @@ so any such winner may shrink the deficit, once, whatever it was for. That needs
 
 **A short refund** could have been prevented by refunding only from final money. A cut-off stall has little of that, and would refuse most refunds. It is due instead.
 
+**Six tests had used the reused key** to make an honest wallet sign a new note for an old send. Their cheat now pays for the later request from the start, and deletes that note or lets it come with the send. The stall sees the same blocks and notes as before.
+
 ## The sweep
 `orders.py` puts one payer and one stall through random lost disks, bad money, waivers, refunds and closings, and judges them by the true orders. The Rust must agree with it.
 We first added those events to the large random economies. In 60 of them no refund bounced, and none of four planted mistakes showed. In 40 runs of `orders.py` they show 1, 4, 5 and 9 times.
@@ -45,4 +51,4 @@ We first added those events to the large random economies. In 60 of them no refu
 - A cheat who has paid cash for one loser can name a later purchase that bounces as its retry, and owe nothing for that. Any false discharge gains as much, and the payee can contest this one too.
 
 ## What remains
-A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order.
+A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order. `without_tags_after_retries_have_bounced` is expected to fail.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from rigs.cases import case, main
 from rigs.lost_sales import buy, sell_and_restore, serve_doomed_sale
-from rigs.sales import restart_as, show_request, till, tills_advice
+from rigs.sales import name_of, pay_without_note, restart_as, show_request, till, tills_advice
 from rigs.waiting import need, poll
 from rigs.world import GRANT, Phone, has, pay_often, running, settled, told
 
@@ -50,7 +50,7 @@ def sell_twice(binary: Path, name: str, forks: bool) -> tuple[bool, str]:
         stall.ready()
         mesh.cut(f"{name}-G fp-G")
         mesh.pass_hours(1)
-        sale = customer.pay(stall, 5000, "rice")
+        sale = pay_without_note(mesh, f"fp-{name}", customer, stall, 5000, "rice", name_of(stall, "oil"))
         assert stall.advice(sale)["advice"] == "accept"
         change = stall.pay(customer, 7)
         mesh.cut(f"fp-{name}")

@@ -78,11 +78,9 @@ def sales_that_are_paid_in_parts_pass_the_limit(binary: Path, trigger: bool) -> 
             cheat.restart("old")
             mesh.heal("fx-G")
             mesh.pass_hours(1)
-            in_town = [cheat.pay(stall, price // parts, key) for key in keys]
-            cheat.see_final(in_town[-1])
             request = ask_for(stall, cheat, f"second-{turn}", price)
-            for key in keys:
-                cheat.pay(stall, price // parts, key, request=request)
+            in_town = [cheat.pay(stall, price // parts, key, request=request) for key in keys]
+            cheat.see_final(in_town[-1])
             mesh.heal()
             handed_over += price * (tills_advice(stall, f"second-{turn}", price) == "accept")
             time.sleep(10)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.sales import show_request, sign, till
+from rigs.sales import name_of, pay_without_note, show_request, sign, till
 from rigs.waiting import need, poll
 from rigs.world import GRANT, Mesh, Phone, has, running
 
@@ -130,7 +130,7 @@ def full_stall_counts_an_old_payment_that_came_while_it_caught_up(binary: Path, 
         stall.back_up()
         stall.ready()
         mesh.cut("p-G fs-G w-G")
-        old = cheat.pay(stall, 500, "old")
+        old = pay_without_note(mesh, "p-fs", cheat, stall, 500, "old", name_of(stall, "oil"))
         assert stall.advice(old)["advice"] == "accept"
         has(stall, GRANT + 500)
         time.sleep(3)

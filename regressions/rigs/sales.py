@@ -16,6 +16,23 @@ def show_request(stall: Phone, payer: Phone, key: str, cents: int) -> str:
     return payer.ask("request/read", {"text": text})[1]["request"]
 
 
+def name_of(stall: Phone, key: str) -> str:
+    """The name that a request will have. It is not opened."""
+    return need(lambda: stall.call(f"request?key={key}"), "code")["text"].split("request=")[1].split("&")[0]
+
+
+def pay_without_note(mesh: Mesh, links: str, payer: Phone, stall: Phone, cents: int, key: str, request: str) -> str:
+    """A cheat pays with `links` cut, and deletes the note before they return. Repeating the order signs it afresh."""
+    mesh.cut(links)
+    payment = payer.order(stall, cents, key, until=(202,), request=request)[1]["id"]
+    payer.kill()
+    (payer.data / f"notes-{payer.address}.log").unlink()
+    payer.start()
+    mesh.heal(links)
+    assert need(lambda: stall.entry(payment), "payment")["note"] is None
+    return payment
+
+
 def sign(payer: Phone, payee: Phone, cents: int, request: str | None = None) -> str:
     return payer.order(payee, cents, until=(201, 202), request=request)[1]["id"]
 

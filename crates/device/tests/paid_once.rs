@@ -189,7 +189,8 @@ fn run(case: Case) {
     let lattice = mesh[LEDGER].lattice();
     let [payer, stall] = [PAYER, STALL].map(|node| lattice.account(&mesh.address(node)).unwrap());
     let got = lattice.final_balance(stall) - BALANCE;
-    assert_eq!((got + cash as u64 * PRICE, Debts::new(lattice).arrears(payer)), (2 * PRICE, 0), "{case:?}");
+    assert_eq!(got + cash as u64 * PRICE, 2 * PRICE, "the stall is not paid once: {case:?}");
+    assert_eq!(Debts::new(lattice).arrears(payer), 0, "{case:?}");
     for node in [PAYER, STALL] {
         let is_owed = |row: &kestrel_wallet::page::Row| {
             row.id.account == purchases[0].first_send.account && row.state.owing.owed > 0
@@ -241,8 +242,30 @@ fn without_tags_after_repayments_have_bounced() {
     run_all(Bounce::Repayments, false, &ALL_RETRIES);
 }
 
-/// Without tags nothing shows that a bounced winner is a waived loser's retry, and the stall sees both as owed.
 #[test]
 fn with_tags_after_retries_have_bounced() {
     run_all(Bounce::Retries, true, &[Retry::None, Retry::Wins]);
+}
+
+/// An expected failure: nothing tells the stall that the bounced winner is the retry of the loser that she waives.
+#[test]
+#[should_panic(expected = "the stall is not paid once")]
+fn without_tags_after_retries_have_bounced() {
+    run_all(Bounce::Retries, false, &[Retry::None, Retry::Wins]);
+}
+
+/// Her wallet log first takes the unanchored blocks that have come back, between the sale's entry and its send's.
+#[test]
+fn the_first_sale_after_a_restore_keeps_its_request() {
+    let (mut mesh, request) = (Mesh::new("LGFFF"), RequestName::of_key(b"rice"));
+    mesh.join(PAYER, STALL);
+    mesh.wait(10);
+    let old_disk = mesh.backup(PAYER);
+    mesh.pay(PAYER, STALL, 1);
+    mesh.wait(10);
+    mesh.start_from(PAYER, old_disk);
+    mesh.join(PAYER, STALL);
+    let order = mesh.order(STALL, PRICE);
+    let send = pay(&mut mesh, order, request, 1);
+    assert_eq!(mesh[PAYER].owner().unwrap().request_of(&send), Some(request));
 }

@@ -6,6 +6,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_sync::Config;
 use kestrel_wallet::Refusal;
 use kestrel_wallet::history::Advice;
+use kestrel_wallet::note::RequestName;
 use kestrel_wallet::page::{Limit, Row};
 use kestrel_wallet::takings::Takings;
 
@@ -251,11 +252,18 @@ fn what_an_heir_inherits_is_no_sale() {
     for kinds in KINDS {
         let mut mesh = Mesh::new(kinds);
         mesh.town.close(STRANGER, STALL);
+        let request = RequestName::of_key(b"rice");
+        rows(&mut mesh, STALL);
+        mesh[STALL].open_request(request).unwrap();
         mesh.publish_to(LEDGER);
         mesh.chain(&[LEDGER, GATEWAY, STALL, CUSTOMER]);
         mesh.wait(10);
-        mesh.pay(CUSTOMER, STALL, PRICE);
+        let sale = mesh.pay(CUSTOMER, STALL, PRICE);
         mesh.within(30, |mesh| mesh.balance(STALL) == 2 * BALANCE + PRICE);
+        rows(&mut mesh, STALL);
+        let mut offered = mesh[STALL].incomes_for(request);
+        offered.retain(|income| income.id.account != mesh.address(0));
+        assert_eq!(Vec::from_iter(offered.iter().map(|income| income.id)), [sale], "{kinds}");
         for _ in 0..2 {
             mesh.wait(90);
             let closed = mesh.address(STRANGER);

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use kestrel_lattice::{BlockId, Verdict};
 
 use crate::history::{Direction, Stage};
+use crate::note::RequestName;
 use crate::view::repaid_sends;
 use crate::{Owner, Payment, View};
 
@@ -24,6 +25,13 @@ pub struct Takings {
     pub refunds: u32,
     /// What those customers have got back. Of a rejected refund, that is what was recovered or has been repaid.
     pub refunded: u64,
+}
+
+/// What the payments of one sale share.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Sale {
+    Request(RequestName),
+    Send(BlockId),
 }
 
 /// The takings from each of these rising minutes to the next. Her history must be up to date.
@@ -47,7 +55,8 @@ pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<T
         let period = &mut periods[index];
         if owner.is_from_customer(view, &payment) {
             let state = entry.state;
-            let sale = repaid_sends(view, &payment).last().unwrap_or(id);
+            let first_send = repaid_sends(view, &payment).last().unwrap_or(id);
+            let sale = owner.answers().get(&first_send).map_or(Sale::Send(first_send), |name| Sale::Request(*name));
             if state.status.verdict == Verdict::Applied && sales.insert((index, sale)) {
                 period.sales += 1;
             }

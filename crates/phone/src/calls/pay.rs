@@ -230,17 +230,16 @@ pub fn hash_of_key(key: &[u8]) -> Hash {
     Hash(blake3::hash(key).into())
 }
 
-/// The send that an order's key has signed. A key that has paid one request must not pass for the payment of another.
+/// The send that an order's key has signed. It must not pass for the payment of a request that it was not signed for.
 fn already_paid(
     device: &Device<Folder>,
     order: &kestrel_wallet::Order,
     request: Option<RequestName>,
 ) -> Result<Option<BlockId>, Refusal> {
     let Some(id) = device.already_paid(order)? else { return Ok(None) };
-    match (device.owner().and_then(|owner| owner.request_of(&id)), request) {
-        (Some(paid), Some(named)) if paid != named => Err(Refusal::KeyReused),
-        _ => Ok(Some(id)),
-    }
+    // Only its note names the request of a send from before folder format 10.
+    let paid = device.owner().and_then(|owner| owner.request_of(&id)).or_else(|| device.note(&id)?.request);
+    if request.is_some() && request != paid { Err(Refusal::KeyReused) } else { Ok(Some(id)) }
 }
 
 fn send_note(device: &mut Device<Folder>, note: Note) {

@@ -48,6 +48,8 @@ pub struct UncheckedArrival {
     pub id: BlockId,
     /// In cents.
     pub amount: u64,
+    /// Whether it came before this request was opened, and names another.
+    pub is_for_earlier_request: bool,
 }
 
 /// A payment to the owner that may be meant for a request, and does not count towards it.
@@ -105,7 +107,15 @@ impl Phone {
                 let Some(number) = view.page.number_of(&income.id) else { continue };
                 match view.payment(number) {
                     Ok(payment) => arrivals.push(Arrival::of(payment, income.novelty)),
-                    Err(_) => unchecked.push(UncheckedArrival { id: income.id, amount: income.cents }),
+                    Err(_) => {
+                        let is_for_earlier_request =
+                            !income.is_since_opening && income.names.is_some_and(|name| name != till.name);
+                        unchecked.push(UncheckedArrival {
+                            id: income.id,
+                            amount: income.cents,
+                            is_for_earlier_request,
+                        });
+                    }
                 }
             }
             Ok(OpenRequest { was_open, advice, payments, paid, arrivals, unchecked })

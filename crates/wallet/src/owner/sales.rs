@@ -15,14 +15,14 @@ use crate::note::{RequestName, Sale};
 pub(super) struct Sales {
     /// As in the last [`crate::LogEntry::Asked`] of each, or none after a [`crate::LogEntry::AskedAny`] alone.
     pub asked: BTreeMap<Sale, Option<Amount>>,
-    /// The last [`crate::LogEntry::ForSale`], until the next block's entry.
+    /// The last [`crate::LogEntry::ForSale`], whose send's entry follows. Blocks that have come back after a restore can lie between the two.
     pub announced: Option<(Sale, BlockId, Amount)>,
     sends: BTreeMap<BlockId, (Sale, Amount)>,
 }
 
 impl Sales {
     pub fn note_signed(&mut self, id: BlockId) {
-        if let Some((sale, send, amount)) = self.announced.take()
+        if let Some((sale, send, amount)) = self.announced
             && send == id
         {
             self.sends.insert(send, (sale, amount));

@@ -15,7 +15,7 @@ import { oneAtATime, randomKey, state } from "./state.js";
 /** @typedef {{key: string, amount?: string}} Request */
 /** @typedef {{id: string, amount: number, advice: string, withheld: boolean, can_flip: boolean, served: ?object, counted_for: ?string, note: ?{request: ?string}}} Payment */
 /** @typedef {{id: string, amount: number, is_new: boolean, came_after_a_start: boolean, payment: Payment}} Arrival */
-/** @typedef {{payments: Payment[], paid: number, advice: ?string, arrivals: Arrival[], unchecked?: {id: string, amount: number}[]}} Sale */
+/** @typedef {{payments: Payment[], paid: number, advice: ?string, arrivals: Arrival[], unchecked?: {id: string, amount: number, is_for_earlier_request: boolean}[]}} Sale */
 
 const MOST_POINTED_OUT = 3;
 
@@ -72,12 +72,14 @@ export function till(request, { watch, left }) {
     const unjudged = unchecked.filter(({ id }) => !wasShown(id) || uncounted.includes(id));
     show(
       others,
-      unjudged.slice(-MOST_POINTED_OUT).reverse().map(({ amount: cents }) => note("care", "wait", t("unchecked-came", { amount: money(cents) }))),
+      unjudged.slice(-MOST_POINTED_OUT).reverse().map(({ amount: cents, is_for_earlier_request: isEarlier }) =>
+        note("care", "wait", t(isEarlier ? "other-sale-came" : "unchecked-came", { amount: money(cents) }))),
       unjudged.length > 0 && waitsFor === "neighbours" && h("a.button", { href: to("code", { amount, key }) }, icon("code"), t("code-question-offer")),
       unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo),
       forgotten.filter(Boolean).map(pointToForgotten),
     );
-    const mayBePaid = uncounted.length > 0 || [...unseen, ...unjudged].some((arrival) => !amount || arrival.amount === Number(amount));
+    const mayBeForThis = [...unseen, ...unjudged.filter((arrival) => !arrival.is_for_earlier_request)];
+    const mayBePaid = uncounted.length > 0 || mayBeForThis.some((arrival) => !amount || arrival.amount === Number(amount));
     if (state.trouble) showUnknown();
     else if (paid > 0) show(progress, note("care", "wait", t("paid-in-part", { paid: money(paid), missing: money(Number(amount) - paid) })));
     else show(progress, !mayBePaid && note("plain", "wait", t("not-paid-yet")));

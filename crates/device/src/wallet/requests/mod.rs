@@ -158,7 +158,8 @@ impl<D: Disk> Wallet<D> {
             self.answered(&send) == Some(request) && part.is_some_and(|it| it.state.stage() == Stage::Rejected)
         };
         let repays_a_part = payment.repays.is_some_and(|repays| is_rejected_part(repays.send));
-        let buys_nothing = payment.refunds.is_some() || payment.repays.is_some() && !repays_a_part;
+        let buys_nothing =
+            payment.refunds.is_some() || payment.is_inheritance() || payment.repays.is_some() && !repays_a_part;
         if entry.direction != Direction::In || buys_nothing {
             return None;
         }
