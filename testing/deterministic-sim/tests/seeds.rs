@@ -117,10 +117,10 @@ fn a_wiped_wallet_does_not_sign_over_a_block_that_a_stamp_has_reported() {
     replay(1152921504679884003);
 }
 
-/// The ledger has forced the repayment while an earlier income's source was withheld, and the wallet does not pay it again.
+/// Directed: `a_forced_repayment_is_paid_again…` in the model of debts.
 #[test]
 fn an_owner_whose_repayment_was_forced_is_cleared() {
-    replay_open(&[3061003002], |failure| failure.contains("solvent owner: Some(Arrears)"));
+    replay(3061003002);
 }
 
 /// A node asks its only peer for one gap, and for the next only five minutes later. Until then the operator does not overrule
