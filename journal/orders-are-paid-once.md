@@ -51,4 +51,6 @@ We first added those events to the large random economies. In 60 of them no refu
 - A cheat who has paid cash for one loser can name a later purchase that bounces as its retry, and owe nothing for that. Any false discharge gains as much, and the payee can contest this one too.
 
 ## What remains
-A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order. `without_tags_after_retries_have_bounced` is expected to fail.
+A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order. 
+The sweep found a second form, which depends on the order of two hashes. With no tags an order loses on two branches, one loser's repayment bounces, and she waives the other. The bounced one is topped up, so she is paid twice.
+`a_waiver_ends_an_order_whose_retry_is_not_yet_known` has the cases of both, and is expected to fail. No cure was tried. The payer's wallet could hold such a top-up until her question is answered.

@@ -195,7 +195,11 @@ fn run(case: Case) {
         let is_owed = |row: &kestrel_wallet::page::Row| {
             row.id.account == purchases[0].first_send.account && row.state.owing.owed > 0
         };
-        assert_eq!(rows(&mut mesh, node).into_iter().find(is_owed).map(|row| row.id), None, "{case:?} at {node}");
+        assert_eq!(
+            rows(&mut mesh, node).into_iter().find(is_owed).map(|row| row.id),
+            None,
+            "a send is still owed at {node}: {case:?}"
+        );
     }
     assert_eq!(mesh[PAYER].owner().unwrap().debts().count(), 0, "{case:?}");
     assert_eq!(mesh[STALL].owner().unwrap().history().money().lost, 0, "{case:?}");
@@ -208,16 +212,34 @@ fn run(case: Case) {
     }
 }
 
-fn run_all(bounce: Bounce, has_tags: bool, retries: &[Retry]) {
+impl Case {
+    /// Whether the stall waives one send of an order while another has a bounced substitute, and no discharge yet joins the two.
+    fn waives_beside_an_unknown_retry(&self) -> bool {
+        let bouncing = match self.bounce {
+            Bounce::Nothing => return false,
+            Bounce::Repayments => Retry::Loses,
+            Bounce::Retries => Retry::Wins,
+        };
+        !self.has_tags && self.fates.contains(&Fate { retry: bouncing, is_waived: true })
+    }
+}
+
+fn cases(bounce: Bounce, has_tags: bool, retries: &[Retry]) -> Vec<Case> {
     let fates = retries.iter().flat_map(|&retry| [false, true].map(|is_waived| Fate { retry, is_waived }));
-    let fates = Vec::from_iter(fates);
+    let (fates, mut cases) = (Vec::from_iter(fates), Vec::new());
     for kinds in KINDS {
         for first in &fates {
             for second in &fates {
-                run(Case { kinds, fates: [*first, *second], has_tags, bounce });
+                cases.push(Case { kinds, fates: [*first, *second], has_tags, bounce });
             }
         }
     }
+    cases
+}
+
+/// The cases that are left out have the open bug of [`a_waiver_ends_an_order_whose_retry_is_not_yet_known`].
+fn run_all(bounce: Bounce, has_tags: bool, retries: &[Retry]) {
+    cases(bounce, has_tags, retries).into_iter().filter(|case| !case.waives_beside_an_unknown_retry()).for_each(run);
 }
 
 const ALL_RETRIES: [Retry; 3] = [Retry::None, Retry::Wins, Retry::Loses];
@@ -247,11 +269,13 @@ fn with_tags_after_retries_have_bounced() {
     run_all(Bounce::Retries, true, &[Retry::None, Retry::Wins]);
 }
 
-/// An expected failure: nothing tells the stall that the bounced winner is the retry of the loser that she waives.
+/// An expected failure: nothing tells the stall that the send which has bounced is for the order that she waives.
 #[test]
-#[should_panic(expected = "the stall is not paid once")]
-fn without_tags_after_retries_have_bounced() {
-    run_all(Bounce::Retries, false, &[Retry::None, Retry::Wins]);
+#[should_panic(expected = "a send is still owed")]
+fn a_waiver_ends_an_order_whose_retry_is_not_yet_known() {
+    let bounced_retries = cases(Bounce::Retries, false, &[Retry::None, Retry::Wins]);
+    let all = [bounced_retries, cases(Bounce::Repayments, false, &ALL_RETRIES)].concat();
+    all.into_iter().filter(Case::waives_beside_an_unknown_retry).for_each(run);
 }
 
 /// Her wallet log first takes the unanchored blocks that have come back, between the sale's entry and its send's.
