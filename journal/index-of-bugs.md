@@ -339,3 +339,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A slow wallet whose client retried answered no call](slow-payer.md) |
 | | [A node asked for its next gap five minutes late](gap-filled-another-way.md) |
 | | [A light wallet sent a head without the blocks before it](light-head-without-its-chain.md) |
+| | [A change of store changed what a stall was told](owner-and-stores.md) |

@@ -101,7 +101,7 @@ def pay_after_shopping(binary: Path, code: str, purchases: int = 1, restarts: bo
     with running(binary, "p-G fs-G") as mesh:
         payer, stall, gateway = mesh["p fs G"]
         mesh.cut("fs-G")
-        need(lambda: "checkpoint=" in stall.ask("request?key=probe")[1]["text"], "end of the link")
+        need(lambda: stall.call("wallet")["peers"] == 0, "end of the link")
         payer.see_final([payer.pay(gateway, 1 + index) for index in range(purchases)].pop())
         settled(payer)
         mesh.cut("p-G")

@@ -20,7 +20,7 @@ const STALL: usize = 4;
 const DAY: u32 = 24 * 60;
 /// When the notices are signed, and when selling ends.
 const SIGNED: u32 = MINUTE + 10 * DAY;
-const END: u32 = SIGNED + 5 * DAY;
+pub const END: u32 = SIGNED + 5 * DAY;
 
 fn terms(end: Option<u32>) -> Terms {
     Terms {

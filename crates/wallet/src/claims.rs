@@ -56,6 +56,14 @@ impl Claims {
         }
     }
 
+    /// Forgets the sends that a store has listed, since another will list them again.
+    pub fn forget_listed(&mut self) {
+        self.untraced.clear();
+        self.due.clear();
+        self.withheld.clear();
+        self.awaits_check = false;
+    }
+
     /// Whether she means to claim this send.
     pub fn is_due(&self, send: &BlockId) -> bool {
         self.due.contains(send)
@@ -82,8 +90,7 @@ impl Claims {
     }
 
     /// The store's trace of a payment, with what she remembers of it.
-    pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
-        let mut trace = view.trace(send);
+    pub fn weigh(&self, view: &dyn View, send: &BlockId, mut trace: Trace) -> Trace {
         trace.check = self.doubts.weigh(view, send, trace.check);
         let is_interrupted =
             self.waits.is_check_interrupted(send) && is_claimable(view, send) && !view.is_reported(send);
@@ -148,7 +155,7 @@ impl Claims {
                 self.withheld.insert(send);
                 continue;
             }
-            let trace = if view.is_all_clean() { None } else { Some(self.trace(view, &send)) };
+            let trace = if view.is_all_clean() { None } else { Some(self.weigh(view, &send, view.trace(&send))) };
             // A delay that no node has spoken of is for a backlog, which may never come.
             let is_backlog = |check| check == Check::Delayed && view.basis(&send) == Basis::Nothing;
             if trace.is_some_and(|trace| trace.check == Check::Unanswered || is_backlog(trace.check)) {

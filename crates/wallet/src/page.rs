@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kestrel_lattice::debts::Liability;
 use kestrel_lattice::{Address, BlockId, Day, Purpose, Verdict};
 use kestrel_proof::Flag;
+use serde::Serialize;
 
 use crate::advice::{Advice, Facts};
 use crate::claims::is_safe_to_claim;
@@ -107,6 +108,14 @@ pub struct Row {
     pub is_after_last_day: bool,
     /// See [`Owner::awaited_date`].
     pub awaited_date: Option<u32>,
+}
+
+/// The [`Facts`] about a whole account that can change the advice on a final payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct FinalAdviceBasis {
+    equivocation: bool,
+    may_have_refunded: bool,
+    end_of_selling: Option<u32>,
 }
 
 /// How a purchase from the owner stands that has lost for good.
@@ -311,6 +320,15 @@ impl<'a> Page<'a> {
         }
     }
 
+    /// What the advice on every final payment that she has claimed rests on, beside the payment itself.
+    pub fn final_advice_basis(&self) -> FinalAdviceBasis {
+        FinalAdviceBasis {
+            equivocation: self.view.is_disputed(),
+            may_have_refunded: self.may_have_refunded(),
+            end_of_selling: self.end_of_selling.map(|(minute, _)| minute),
+        }
+    }
+
     /// See [`Facts::may_have_refunded`].
     pub fn may_have_refunded(&self) -> bool {
         self.owner.readiness(&*self.view) != Readiness::Ready && self.owner.lacks_own_block(&*self.view)
@@ -318,11 +336,6 @@ impl<'a> Page<'a> {
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.owner.trace(&*self.view, send);
-        // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better.
-        let is_settled = state.stage() == Stage::Final && !self.view.is_disputed();
-        if trace.check == Check::MaybeClaimed && is_settled && self.owner.has_claimed_as_new(send) {
-            return (Trace { check: Check::Passed, ..trace }, Advice::Earlier);
-        }
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
@@ -343,7 +356,12 @@ impl<'a> Page<'a> {
             is_after_last_day: self.is_after_last_day(send, state),
             limit: self.limit.cents,
         };
-        (trace, facts.advise(state, trace.funds.origin, trace.check))
+        let advice = facts.advise(state, trace.funds.origin, trace.check);
+        // A till counts an earlier sale as accepted, so that answer takes the place of no other.
+        if advice == Advice::Accept && state.stage() == Stage::Final && self.owner.is_earlier_sale(&*self.view, send) {
+            return (trace, Advice::Earlier);
+        }
+        (trace, advice)
     }
 
     fn is_after_last_day(&self, send: &BlockId, state: &State) -> bool {

@@ -242,7 +242,7 @@ forward! {
 
     // node/lookups
     fn keep_for_payee(&self, id: BlockId) -> Option<Keep> = node(cx);
-    fn checkpoint_if_cut_off(&self) -> Option<u64> = node(cx);
+    fn checkpoint_if_full(&self) -> Option<u64> = node();
     fn balance_checkpoint(&self) -> u64 = node();
     fn has_lost_disputes(&self) -> bool = node();
     fn is_balance_stale(&self) -> bool = node(cx);

@@ -2,7 +2,7 @@
 
 use kestrel_lattice::debts::{Debts, Owing};
 use kestrel_lattice::{Address, BlockId, Verdict};
-use kestrel_light::{Destination, Item, LightWallet, Want};
+use kestrel_light::{Item, LightWallet, Want};
 use kestrel_store::Disk;
 use kestrel_wallet::{Keep, Repayment, View};
 
@@ -95,11 +95,8 @@ impl<D: Disk> Node<D> {
         if evidence.is_empty() { None } else { Some(Keep { id, evidence }) }
     }
 
-    /// The last checkpoint of a full node that has no route to the ledger. Its requests name that.
-    pub fn checkpoint_if_cut_off(&self, cx: &Context<D>) -> Option<u64> {
-        if cx.transport.router.route().is_some_and(|route| route.destination == Destination::Ledger) {
-            return None;
-        }
+    /// A full node's last checkpoint. Its requests name that, since even one with a route to the ledger may be far behind.
+    pub fn checkpoint_if_full(&self) -> Option<u64> {
         Some(self.lattice_if_full()?.last_checkpoint().0)
     }
 

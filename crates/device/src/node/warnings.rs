@@ -44,7 +44,7 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     warnings.rejected.extend(wallet.forgotten_rejections().map(|send| (send, by)));
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
-        let trace = wallet.view().trace(send);
+        let trace = wallet.view().trace_as_new(send);
         match trace.check {
             Check::Pending if trace.funds.origin == Origin::Disputed => _ = warnings.unanswered.insert(*send),
             Check::Failed => _ = warnings.failed.insert(*send),

@@ -365,6 +365,7 @@ impl<D: Disk> Wallet<D> {
         }
         if let (Some(full), true) = (node.full(), node.has_stand_in()) {
             owner.note_losses(full.settled_losses());
+            owner.note_unsettled(full.unsettled_payments());
         }
         let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
         let synced_head = node.role.view().last_block();
@@ -403,8 +404,10 @@ impl<D: Disk> Wallet<D> {
     /// Gives the owner's blocks to the store that she now reads, and begins her history again. Her comparison goes on.
     pub(crate) fn change_store(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
         let (entries, losses) = (self.read_wallet_log(cx)?, node.full().map(Full::settled_losses).unwrap_or_default());
+        let unsettled = node.full().map(Full::unsettled_payments).unwrap_or_default();
         let Some(account) = &mut self.account else { return Ok(()) };
-        account.owner.change_store(node.role.network(), entries, cx.clock.now());
+        account.owner.change_store(node.role.network(), entries);
+        account.owner.note_unsettled(unsettled);
         account.owner.note_losses(losses);
         self.insert_own_blocks(node, cx, None);
         self.review_own_head(node, cx);

@@ -68,6 +68,7 @@ mod stand_in_attacks;
 mod standings;
 mod starting_village;
 mod stopping_trade;
+mod stores_agree;
 mod thin_uplink;
 mod tip_check;
 mod tree;

@@ -716,3 +716,30 @@ fn a_stand_in_calls_her_settled_income_an_earlier_sale_and_never_risky() {
     assert!(mesh[OWNER].has_stand_in());
     assert!(!answers.contains(&Advice::Risky) && answers.last() == Some(&Advice::Earlier), "{answers:?}");
 }
+
+/// The stand-in gets her receive before the send, so by itself it cannot tell that the sale is new.
+#[test]
+fn a_sale_that_is_open_when_the_stand_in_begins_is_neither_risky_nor_an_earlier_one() {
+    for is_settled_meanwhile in [false, true] {
+        let mut mesh = Mesh::new("LGFl");
+        mesh.join(OTHER, OWNER);
+        mesh.wait(10);
+        let sale = mesh.pay(OTHER, OWNER, 500);
+        mesh.within(10, |mesh| advice(mesh, &sale) == Some(Advice::Accept));
+        mesh.cut_off(OWNER);
+        mesh.town.send(STRANGER, GATEWAY, 1);
+        mesh.publish_to(LEDGER);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(10);
+        mesh.is_settling = is_settled_meanwhile;
+        hold_up_download(&mut mesh);
+        mesh.join(GATEWAY, OWNER);
+        let is_open = |mesh: &mut Mesh| matches!(advice(mesh, &sale), Some(Advice::Accept | Advice::Wait));
+        mesh.throughout(180, is_open);
+        assert!(mesh[OWNER].has_stand_in());
+        assert_eq!(
+            (mesh.is_final(OWNER, &sale), advice(&mut mesh, &sale)),
+            (is_settled_meanwhile, Some(Advice::Accept))
+        );
+    }
+}

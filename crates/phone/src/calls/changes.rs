@@ -19,8 +19,8 @@ const MOST_AT_ONCE: usize = 200;
 pub struct Changes {
     /// For the next call.
     pub cursor: String,
-    /// Set on the first call, after a restart, once the wallet has caught up, and when too much has changed to list:
-    /// fetch the history afresh.
+    /// Set on the first call, after a restart, once the wallet has caught up, when selling ends, and when too much has changed
+    /// to list: fetch the history afresh.
     pub reset: bool,
     /// The wallet as of now.
     pub wallet: Summary,
@@ -55,19 +55,25 @@ impl Changes {
         let (wallet, version) = (view.summary(), view.history().version());
         // A device that restarts, or changes its kind or its owner's store, starts a new history.
         // So does the owner's first comparison, since what is not final has been left out until then.
-        // An equivocation changes the advice on every payment, and no event tells of one that a new ledger key has dropped.
+        // No event tells of a payment that a new ledger key has dropped.
         let kind = if wallet.light.is_some() { "light" } else { "full" };
         let compared = if view.has_compared() { "compared" } else { "early" };
         let (stores, void) = (view.store_changes(), view.void_blocks());
-        let history = format!("{run:x}-{kind}{stores}-{void}-{compared}-{}-", wallet.equivocation);
+        // Nor is a settled payment's advice looked at again, so a change in what that rests on is a reset too.
+        let basis = digest(&view.page.final_advice_basis());
+        let history = format!("{run:x}-{kind}{stores}-{void}-{compared}-{basis:.16}-");
         let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
 
         let changed = since.and_then(|since| changed_since(view, advice, since));
         // So two cursors are equal only if there is nothing to tell.
-        let summary = blake3::hash(&postcard::to_stdvec(&wallet).expect("plain data always serialises")).to_hex();
+        let summary = digest(&wallet);
         let cursor = format!("{history}{version}-{}-{summary:.16}", advice.version());
         Self { cursor, reset: changed.is_none(), wallet, changed: changed.unwrap_or_default() }
     }
+}
+
+fn digest(value: &impl Serialize) -> String {
+    blake3::hash(&postcard::to_stdvec(value).expect("plain data always serialises")).to_string()
 }
 
 fn parse_versions(text: &str) -> Option<(u64, u64)> {

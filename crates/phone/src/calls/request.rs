@@ -23,7 +23,7 @@ pub struct Request {
     pub name: Option<RequestName>,
     /// The payment may be dated by this day alone. Without it, the payee asks for the exact minute.
     day: Option<Day>,
-    /// The last that the payee has, if she is a full node that is cut off.
+    /// The last that the payee has, if she is a full node.
     checkpoint: Option<u64>,
     voucher: Option<Box<Voucher>>,
 }
@@ -118,8 +118,7 @@ impl Phone {
     pub async fn request(&self, key: Option<&[u8]>, amount: Option<Amount>) -> Result<Request, Error> {
         let (enrolment, day) =
             self.handle.with(|device| (device.identity().enrolment.clone(), device.day_to_offer())).await?;
-        let (day, checkpoint) =
-            (key.and(day), key.and(self.handle.with(|device| device.checkpoint_if_cut_off()).await?));
+        let (day, checkpoint) = (key.and(day), key.and(self.handle.with(|device| device.checkpoint_if_full()).await?));
         let voucher = enrolment.map(|it| Box::new(Voucher { registrar: it.registrar, signature: it.voucher }));
         Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), day, checkpoint, voucher })
     }

@@ -16,7 +16,11 @@ impl Owner {
 
     /// All that she knows for and against a payment to her.
     pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
-        let mut trace = self.claims.trace(view, send);
+        // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better.
+        if self.has_claimed_as_new(send) {
+            return self.claims.weigh(view, send, view.trace_as_new(send));
+        }
+        let mut trace = self.claims.weigh(view, send, view.trace(send));
         if self.may_have_accepted_before(view, send) {
             trace.check = Check::MaybeClaimed;
         }

@@ -26,7 +26,7 @@ pub(super) struct Batching {
     /// The day that she offers now.
     today: Option<Day>,
     /// The days that she has offered since the start. No earlier disk of hers has accepted a send of one of those.
-    offered: Option<RangeInclusive<Day>>,
+    pub offered: Option<RangeInclusive<Day>>,
     /// None until she has signed a payment since the start.
     own_run: Option<OwnRun>,
 }

@@ -139,22 +139,27 @@ impl Owner {
         owner
     }
 
-    /// Keeps what the same owner knew that she lacked of her chain, before she was started afresh in the same run.
+    /// Keeps what the same owner knew that she lacked of her chain, and the days that she had offered, before she was started
+    /// afresh in the same run.
     pub fn inherit_chain_state(&mut self, earlier: &Self, is_caught_up: bool, now: Duration) {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
         self.recovered.extend(&earlier.recovered);
+        self.batching.offered.clone_from(&earlier.batching.offered);
     }
 
-    /// She reads her account from another store from now on. `entries` are her wallet log's, whose blocks that store is
-    /// offered. What she knows of her chain and of her neighbours stays.
-    pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>, now: Duration) {
-        let earlier = std::mem::replace(self, Self::open(self.key.clone(), network, entries, true, now));
-        (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
-        // The other store may bring a head that only the ledger's key vouches for.
-        (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
-        (self.authorship, self.recovered) = (earlier.authorship, earlier.recovered);
-        self.incomes = earlier.incomes;
-        (self.claims.waits, self.claims.doubts) = (earlier.claims.waits, earlier.claims.doubts);
+    /// She reads her account from another store from now on. That store is offered the blocks in `entries`, which are her wallet
+    /// log's, and lists her payments afresh. All else belongs to her and stays.
+    pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>) {
+        for entry in entries {
+            if let LogEntry::Signed { block, signature, .. } = entry {
+                self.not_yet_inserted.insert(network.id(&block), Run::of_block(block, signature));
+            }
+        }
+        self.history = History::default();
+        self.claims.forget_listed();
+        self.debts.invalidate();
+        // That closes her batch, whose payments only the earlier store has checked.
+        self.offer_day(None);
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a

@@ -2,17 +2,19 @@
 //!
 //! A receive that she did not sign here comes from a lost disk or another phone, and she may have served its sale there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{BlockId, Hash};
 
 use super::Owner;
-use crate::View;
+use crate::{Check, View};
 
 /// The sends that the wallet log has a receive of, or has accepted for a batch.
 #[derive(Default)]
 pub struct OwnClaims {
     ranks: BTreeMap<Hash, usize>,
+    /// See [`Owner::note_unsettled`].
+    unsettled: BTreeSet<BlockId>,
 }
 
 impl OwnClaims {
@@ -39,8 +41,20 @@ impl Owner {
     }
 
     /// Whether this disk has claimed a send, and nothing then suggested that another had.
-    pub(crate) fn has_claimed_as_new(&self, send: &BlockId) -> bool {
+    pub(super) fn has_claimed_as_new(&self, send: &BlockId) -> bool {
         self.own_claims.rank(send).is_some() && !self.claims.doubts.is_maybe_claimed(send)
+    }
+
+    /// Tells her which payments her other store has not shown as final. Their customers may still be waiting.
+    pub fn note_unsettled(&mut self, sends: BTreeSet<BlockId>) {
+        self.own_claims.unsettled = sends;
+    }
+
+    /// Whether she had claimed and settled a sale before her present store listed it.
+    pub(crate) fn is_earlier_sale(&self, view: &dyn View, send: &BlockId) -> bool {
+        self.has_claimed_as_new(send)
+            && !self.own_claims.unsettled.contains(send)
+            && view.trace(send).check == Check::MaybeClaimed
     }
 
     /// Whether a send that she has a receive of may have been served on another disk. A grant or her own send buys nothing.

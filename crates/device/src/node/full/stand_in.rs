@@ -485,6 +485,11 @@ impl<D: Disk> Full<D> {
         sends.iter().all(|send| self.stand_in_keeps_word(send))
     }
 
+    /// The payments from and to her that are not final in the lattice.
+    pub fn unsettled_payments(&self) -> BTreeSet<BlockId> {
+        self.account.as_ref().map(|account| provisional_payments(&self.lattice, account.account())).unwrap_or_default()
+    }
+
     /// What she has lost for good counts against her limit, and a stand-in may never list those payments.
     pub fn settled_losses(&self) -> BTreeMap<BlockId, Loss> {
         self.account.as_ref().map(|account| account.losses(&self.lattice)).unwrap_or_default()
