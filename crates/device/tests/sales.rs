@@ -89,3 +89,18 @@ fn a_request_that_only_a_lost_disk_has_read_is_not_called_paid_and_is_paid_once_
     let second = pay(&mut mesh, sale, 7).expect("she has read it again");
     assert_eq!(pay(&mut mesh, sale, 1), Err(Refusal::RequestPaid(second)));
 }
+
+#[test]
+fn a_power_cut_does_not_take_the_amount_of_a_request_that_was_read() {
+    for kinds in KINDS {
+        let (mut mesh, sale) = village(kinds);
+        mesh[PAYER].note_asked(sale, 5.try_into().unwrap()).unwrap();
+        // A client is answered after a flush.
+        let now = mesh.uptime(PAYER);
+        mesh[PAYER].flush(now).unwrap();
+        mesh.cut_power(PAYER);
+        meet(&mut mesh);
+        assert!(pay(&mut mesh, sale, 50).is_err(), "{kinds}");
+        pay(&mut mesh, sale, 5).unwrap();
+    }
+}

@@ -1,7 +1,7 @@
 //! A small file of records that is appended to, and now and then replaced by a shorter one.
 //!
 //! Reading stops at the first record that is torn or damaged. A mark follows each sync, which tells the two apart: a
-//! crash cannot tear what comes before a mark.
+//! crash cannot tear what comes before a mark. A crash keeps all the records of one append, or none of them.
 
 use std::io;
 
@@ -14,7 +14,8 @@ use crate::{Disk, Error, FORMAT, File, set_aside};
 /// It has the frame of an empty record.
 const SYNC_MARK: &[u8; 8] = b"\0\0\0\0sync";
 
-/// The file starts with the format's version. Each record is framed by its length and its CRC.
+/// The file starts with the format's version. Each record is framed by its length and its CRC. The CRC is inverted if
+/// the next record belongs to the same append.
 pub struct RecordLog<F> {
     name: String,
     file: F,
@@ -28,7 +29,7 @@ pub struct RecordLog<F> {
 pub struct Records<T> {
     /// The version that began the file.
     pub format: u32,
-    /// The records before the first that is torn or damaged.
+    /// The records before the first that is damaged, or before the append that is torn.
     pub sound: Vec<T>,
     /// How many bytes come after those.
     pub dropped_bytes: usize,
@@ -88,9 +89,13 @@ impl<F: File> RecordLog<F> {
         format_of(self.file.bytes())
     }
 
-    /// Adds records. After an error none was added.
+    /// Adds records. After an error none was added, and a crash keeps all of them or none.
     pub fn append(&mut self, records: &[impl Serialize]) -> io::Result<()> {
-        if records.is_empty() { Ok(()) } else { self.file.append(&frames(self.file.bytes().is_empty(), records)) }
+        let Some((last, others)) = records.split_last() else { return Ok(()) };
+        let mut bytes = if self.file.bytes().is_empty() { frame(&FORMAT, Ends::Append) } else { Vec::new() };
+        bytes.extend(others.iter().flat_map(|record| frame(record, Ends::Nothing)));
+        bytes.extend(frame(last, Ends::Append));
+        self.file.append(&bytes)
     }
 
     /// Makes every record durable. After an error the caller must stop.
@@ -125,7 +130,10 @@ impl<F: File> RecordLog<F> {
 
 /// The bytes of a file that is synced with these records.
 pub(crate) fn whole_file(records: &[impl Serialize]) -> Vec<u8> {
-    [&frames(true, records)[..], SYNC_MARK].concat()
+    let mut bytes = frame(&FORMAT, Ends::Append);
+    bytes.extend(records.iter().flat_map(|record| frame(record, Ends::Append)));
+    bytes.extend(SYNC_MARK);
+    bytes
 }
 
 /// Gives a file these bytes, durably, and opens it again. After an error or a crash it has the old bytes or the new.
@@ -157,19 +165,24 @@ fn write_draft(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()>
 }
 
 fn format_of(bytes: &[u8]) -> u32 {
-    unframe(bytes).map_or(FORMAT, |(format, _)| format)
+    unframe(bytes).map_or(FORMAT, |(format, ..)| format)
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
     let (mut rest, mut sound) = (bytes, Vec::new());
-    if let Some((format, after)) = unframe::<u32>(rest) {
+    // The number of records in whole appends, and the bytes after those.
+    let mut whole = (0, bytes);
+    if let Some((format, mut ends, after)) = unframe::<u32>(rest) {
         rest = if is_readable(format) { after } else { return Err(Error::OtherFormat(format)) };
         loop {
+            if ends == Ends::Append {
+                whole = (sound.len(), rest);
+            }
             if let Some(after) = rest.strip_prefix(SYNC_MARK) {
-                rest = after;
-            } else if let Some((record, after)) = unframe(rest) {
+                (ends, rest) = (Ends::Append, after);
+            } else if let Some((record, record_ends, after)) = unframe(rest) {
                 sound.push(record);
-                rest = after;
+                (ends, rest) = (record_ends, after);
             } else {
                 break;
             }
@@ -182,6 +195,10 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
         None if !rest.is_empty() && last_mark(bytes).is_none() => Some(salvage(rest)).filter(|later| !later.is_empty()),
         None => None,
     };
+    if after_damage.is_none() {
+        sound.truncate(whole.0);
+        rest = whole.1;
+    }
     Ok(Records { format: format_of(bytes), sound, dropped_bytes: rest.len(), after_damage })
 }
 
@@ -190,7 +207,7 @@ fn salvage<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
     let mut records = Vec::new();
     while !bytes.is_empty() {
         match unframe(bytes) {
-            Some((record, after)) => {
+            Some((record, _, after)) => {
                 records.push(record);
                 bytes = after;
             }
@@ -200,22 +217,33 @@ fn salvage<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
     records
 }
 
-fn frames(is_first: bool, records: &[impl Serialize]) -> Vec<u8> {
-    let version = is_first.then(|| frame(&FORMAT));
-    version.into_iter().chain(records.iter().map(frame)).flatten().collect()
+/// What ends with a record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ends {
+    Append,
+    Nothing,
 }
 
-fn frame(record: &impl Serialize) -> Vec<u8> {
+fn frame(record: &impl Serialize, ends: Ends) -> Vec<u8> {
     let bytes = postcard::to_stdvec(record).expect("plain data always serialises");
-    [&(bytes.len() as u32).to_le_bytes()[..], &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat()
+    let crc = match ends {
+        Ends::Append => crc32fast::hash(&bytes),
+        Ends::Nothing => !crc32fast::hash(&bytes),
+    };
+    [&(bytes.len() as u32).to_le_bytes()[..], &crc.to_le_bytes(), &bytes].concat()
 }
 
-fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, Ends, &[u8])> {
     let (len, rest) = bytes.split_first_chunk()?;
     let (crc, rest) = rest.split_first_chunk()?;
     let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-    if record.is_empty() || crc32fast::hash(record) != u32::from_le_bytes(*crc) {
+    if record.is_empty() {
         return None;
     }
-    Some((postcard::from_bytes(record).ok()?, rest))
+    let ends = match crc32fast::hash(record) ^ u32::from_le_bytes(*crc) {
+        0 => Ends::Append,
+        u32::MAX => Ends::Nothing,
+        _ => return None,
+    };
+    Some((postcard::from_bytes(record).ok()?, ends, rest))
 }

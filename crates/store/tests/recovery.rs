@@ -348,6 +348,25 @@ fn a_record_log_tells_damage_from_a_torn_write() {
     }
 }
 
+#[test]
+fn a_torn_append_leaves_none_of_its_records() {
+    let mut disk = MemoryDisk::default();
+    let (mut log, _) = RecordLog::open::<u8>(&mut disk, "log".into()).unwrap();
+    log.append(&[1u8, 2]).unwrap();
+    log.sync().unwrap();
+    log.append(&[3u8, 4]).unwrap();
+    let before = size(&disk);
+    log.append(&[5u8, 6, 7]).unwrap();
+    for len in before..size(&disk) {
+        let mut torn = disk.copy();
+        torn.open("log").unwrap().truncate(len).unwrap();
+        let (mut log, records) = RecordLog::open::<u8>(&mut torn, "log".into()).unwrap();
+        assert_eq!(records, [1, 2, 3, 4], "cut at {len}");
+        log.append(&[8u8]).unwrap();
+        assert_eq!(RecordLog::read::<u8>(&mut torn, "log").unwrap().sound, [1, 2, 3, 4, 8], "cut at {len}");
+    }
+}
+
 /// Between its fork and its exec, a child process shares every open file, and with it the folder's lock.
 #[test]
 fn a_folder_is_free_once_it_is_dropped_though_another_thread_starts_processes() {

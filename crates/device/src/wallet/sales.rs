@@ -8,22 +8,28 @@ use kestrel_wallet::{LogEntry, Order, Refusal, SalePaid};
 use crate::{Node, Wallet};
 
 impl<D: Disk> Wallet<D> {
-    /// Records what a request asks for. That is durable once a payment towards it is.
+    /// Records what a request asks for. The next flush makes that durable.
     pub fn note_asked(&mut self, node: &Node<D>, sale: Sale, amount: Amount) -> Result<(), Refusal> {
-        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
-        if account.owner.sale_paid(&sale).asked == Some(amount) {
+        if self.owner().ok_or(Refusal::NotReady)?.sale_paid(&sale).asked == Some(amount) {
             return Ok(());
         }
-        account.write(node.role.network(), LogEntry::Asked(sale, amount)).map_err(|_| Refusal::StorageFull)
+        self.log_asked(node, LogEntry::Asked(sale, amount))
     }
 
     /// Records that she has read a request that leaves the amount to her.
     pub fn note_asked_any(&mut self, node: &Node<D>, sale: Sale) -> Result<(), Refusal> {
-        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
-        if account.owner.sale_paid(&sale).is_read {
+        if self.owner().ok_or(Refusal::NotReady)?.sale_paid(&sale).is_read {
             return Ok(());
         }
-        account.write(node.role.network(), LogEntry::AskedAny(sale)).map_err(|_| Refusal::StorageFull)
+        self.log_asked(node, LogEntry::AskedAny(sale))
+    }
+
+    /// An order is checked against this entry, so it is synced with the signed blocks, before any client is answered.
+    fn log_asked(&mut self, node: &Node<D>, entry: LogEntry) -> Result<(), Refusal> {
+        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
+        account.write(node.role.network(), entry).map_err(|_| Refusal::StorageFull)?;
+        account.has_signed = true;
+        Ok(())
     }
 
     /// How far the owner has paid a sale.
