@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """What a guard that is kept must show of an old data folder."""
 
+import os
 import time
 from pathlib import Path
 
 from rigs.cases import case, main
-from rigs.lost_sales import buy, sell_and_restore
-from rigs.waiting import poll
+from rigs.lost_sales import back_up_and_cut, buy, sell_and_restore, sell_rice
+from rigs.sales import tills_advice
+from rigs.waiting import need, poll
 from rigs.world import GRANT, Mesh, running
 
 
@@ -59,6 +61,38 @@ def guard_misses_finality_that_follows_a_walkers_root(binary: Path, trigger: boo
         payer.ready()
         status, view = poll(lambda: payer.ask(f"payments/{payment}"), lambda it: it[0] == 200, 15)
         return view.get("final") is not False, f"the payment that was final gets {status}, final {view.get('final')}"
+
+
+@case
+def guard_that_was_read_only_for_one_run_forgets_the_batch(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall with a limit of 100.00 batches a sale of 90.00, and is restored with her guard. With the trigger
+    `KEY.guard` was read-only during that run, so that she used `DATA.guard`. Both folders are kept."""
+    with running(binary, "p-s h-s h-p s-G") as mesh:
+        payer, stall, other, gateway = mesh["p s h G"]
+        stall.keeps_guard = True
+        stall.see_final(stall.pay(gateway, 1))
+        if os.geteuid() == 0:  # root ignores a file's mode
+            launcher = stall.binary.read_text()
+            stall.binary.write_text(launcher.replace("exec ", "exec setpriv --bounding-set -dac_override "))
+        stall.stop()
+        guard = next(Path(f"{stall.flags[3]}.guard").iterdir())
+        guard.chmod(0o400 if trigger else 0o600)
+        stall.start()
+        stall.ready()
+        back_up_and_cut(mesh, "s", payer, "s-G", is_batched=True)
+        mesh.cut("h-p h-s")
+        sell_rice(payer, stall)
+        need(lambda: stall.money().get("shown") == GRANT + 8999, "balance")
+        mesh.cut("p-s")
+        guard.chmod(0o600)
+        stall.restart("old")
+        mesh.heal("h-s")
+        stall.ready()
+        shown = poll(stall.money, bool, 5).get("shown")
+        buy(other, stall, "beans", 9000)
+        advice = tills_advice(stall, "beans", 9000, 70)
+        seen = f"she is shown {shown} after {GRANT + 8999}, and a second provisional sale of 9000 is {advice}"
+        return shown != GRANT - 1 and advice != "accept", seen
 
 
 if __name__ == "__main__":

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_device::Lookup;
+use kestrel_device::{Lookup, guard_file};
 use kestrel_lattice::{BlockId, Day, Verdict};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::Config;
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::note::{Note, RequestName};
@@ -410,6 +410,36 @@ fn a_restart_does_not_undo_her_overrule_of_the_wait_for_a_lost_batch_but_a_secon
             }
             assert_eq!(mesh[STALL].given_up_sales(), [sale], "{kinds}");
         }
+    }
+}
+
+/// Her usual guard is read-only for one run, which keeps the guard in another folder.
+#[test]
+fn a_batch_that_only_a_guard_in_another_folder_names_is_waited_for() {
+    for (kinds, signs_meanwhile) in KINDS.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
+        let (mut mesh, usual, other) = (village(kinds), MemoryDisk::default(), MemoryDisk::default());
+        let name = guard_file(&mesh.address(STALL));
+        let content = |guard: &MemoryDisk| [guard.clone().open(&name).unwrap().bytes().to_vec()];
+        mesh[STALL].open_guard(usual.clone(), &[]).unwrap();
+        assert!(mesh[STALL].keep_all());
+        mesh[STALL].open_guard(other.clone(), &content(&usual)).unwrap();
+        if signs_meanwhile {
+            mesh.pay(STALL, PAYERS[1], 1);
+            mesh.wait(10);
+            assert!(mesh[STALL].keep_all());
+        }
+        let old = mesh.backup(STALL);
+        mesh.cut_off(PAYERS[1]);
+        let sale = buy(&mut mesh, PAYERS[0], 30);
+
+        mesh.start_from(STALL, old);
+        mesh[STALL].open_guard(usual, &content(&other)).unwrap();
+        mesh.join(STALL, PAYERS[1]);
+        mesh.within(130, |mesh| mesh[STALL].may_sign());
+        assert!(!mesh[STALL].has_compared(), "{kinds}: her balance lacks the sale");
+        mesh.within(130, |mesh| mesh[STALL].can_give_up_income());
+        assert!(mesh[STALL].overrule_wait().unwrap());
+        assert_eq!(mesh[STALL].given_up_sales(), [sale], "{kinds}");
     }
 }
 

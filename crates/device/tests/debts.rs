@@ -14,11 +14,11 @@ use kestrel_wallet::{LogEntry, Order, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
-const GATEWAY: usize = 1;
-const PAYER: usize = 2;
-const STALL: usize = 3;
-const SUPPLIER: usize = 4;
-const PRICE: u64 = 3000;
+pub const GATEWAY: usize = 1;
+pub const PAYER: usize = 2;
+pub const STALL: usize = 3;
+pub const SUPPLIER: usize = 4;
+pub const PRICE: u64 = 3000;
 const KINDS: [&str; 2] = ["LGlll", "LGFFF"];
 
 /// The payer buys from the stall, far from the ledger, and leaves.
@@ -48,21 +48,21 @@ fn pay_for_good(mesh: &mut Mesh, payer: usize, payee: usize, cents: u64) {
 }
 
 /// The payer buys in the hamlet, loses her disk, and spends so much in town. Returns the send that has lost.
-fn fork(mesh: &mut Mesh, spent_in_town: u64) -> (Order, BlockId) {
+pub fn fork(mesh: &mut Mesh, spent_in_town: u64) -> (Order, BlockId) {
     let purchase = buy_in_hamlet(mesh, PRICE);
     restore_in_town(mesh, MemoryDisk::default());
     pay_for_good(mesh, PAYER, GATEWAY, spent_in_town);
     purchase
 }
 
-fn hamlet_comes_to_town(mesh: &mut Mesh) {
+pub fn hamlet_comes_to_town(mesh: &mut Mesh) {
     mesh.join(GATEWAY, STALL);
     mesh.join(GATEWAY, SUPPLIER);
     mesh.wait(60);
 }
 
 /// The settled balances of the payer, the stall and its supplier.
-fn settled(mesh: &Mesh) -> [u64; 3] {
+pub fn settled(mesh: &Mesh) -> [u64; 3] {
     let lattice = mesh[LEDGER].lattice();
     [PAYER, STALL, SUPPLIER].map(|node| lattice.final_balance(lattice.account(&mesh.address(node)).unwrap()))
 }

@@ -28,6 +28,7 @@ mod small_files;
 mod state_roots;
 mod stolen_ledger_key;
 mod transport;
+mod waivers;
 mod wallet_log;
 mod weeks;
 mod witness;

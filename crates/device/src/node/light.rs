@@ -68,6 +68,7 @@ impl<D: Disk> Light<D> {
         for (conflict, proof) in std::mem::take(&mut other_role.conflicts) {
             light.wallet.add_conflict(conflict, proof);
         }
+        light.wallet.add_waivers(std::mem::take(&mut other_role.waived));
         light.wallet.heed(&std::mem::take(&mut other_role.warnings));
         light.wallet.heed(&crate::node::warnings::read(disk, &identity.address()));
         let lattice = Lattice::new(network.clone(), MemoryStore::default());

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
 use kestrel_light::LightWallet;
 use kestrel_proof::{Builder, Conflict, ConflictingPair, Evidence, FullProver, Sources, Verified};
@@ -36,6 +37,8 @@ pub(crate) struct OtherRole {
     pub awaits_backlog: bool,
     /// A lattice's proofs of its conflicts, until the light wallet has taken them.
     pub conflicts: Vec<(Conflict, Evidence)>,
+    /// The same for the owner's lost sends that their payees have waived.
+    pub waived: Vec<BlockId>,
 }
 
 impl OtherRole {
@@ -68,6 +71,7 @@ pub(crate) fn check_light_log(
         warnings: warnings::of_wallet(&wallet),
         awaits_backlog: !has_run_as_full_node(disk)? && wallet.awaits_backlog(),
         conflicts: Vec::new(),
+        waived: Vec::new(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
@@ -142,6 +146,7 @@ pub(crate) fn check_block_log(
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
             other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
             other.conflicts = conflict_proofs(&lattice);
+            other.waived = waived_sends(&lattice, &owner);
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
@@ -175,6 +180,11 @@ fn conflict_proofs(lattice: &Lattice<impl BlockStore>) -> Vec<(Conflict, Evidenc
     let prover = FullProver::new(lattice, None);
     let gravest = |account| ConflictingPair::in_lattice(lattice, account);
     lattice.conflicted().flat_map(gravest).map(|pair| (pair.conflict, pair.evidence(&prover))).collect()
+}
+
+fn waived_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> Vec<BlockId> {
+    let Some(account) = lattice.account(owner) else { return Vec::new() };
+    Debts::new(lattice).waived(account).into_iter().map(|send| lattice.id(send)).collect()
 }
 
 fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> BTreeSet<BlockId> {

@@ -4,7 +4,8 @@
 //! then. Comparing the owner's chain does not bring that back: a full node needs the checkpoints, and a light wallet the
 //! proofs. So a device that knows that it lacks some says nothing of an earlier payment but that it is final.
 //!
-//! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
+//! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual. Only her repayments
+//! wait, since what is missing may have ended a debt.
 //!
 //! This module gathers the facts, and [`gates::may_show`] decides.
 
@@ -288,6 +289,11 @@ impl<D: Disk> Wallet<D> {
         self.poll_awaited_root(node, cx);
         self.poll_awaited_income(node, cx);
         self.update_old_disk_record(node, cx);
+        let lacks_finality =
+            self.lacks_earlier_finality(node, cx) || node.is_behind_other_role() || self.lacks_guarded_waiver(node);
+        if let Some(account) = &mut self.account {
+            account.owner.set_lacks_finality(lacks_finality);
+        }
     }
 
     /// Any neighbour can give named winners back, so a village that is cut off need not wait for their checkpoint.

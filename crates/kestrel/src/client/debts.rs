@@ -53,10 +53,17 @@ pub fn history_note(payment: &Value) -> Option<String> {
     if let Some(rejected) = payment["repays"].as_str() {
         return Some(format!("repays {rejected}"));
     }
+    let (settled, owed) = (amount(&payment["repaid"]), amount(&payment["owed"]));
+    if payment["loss"] == "waived" {
+        let until_final =
+            if payment["owed"] == 0 { String::new() } else { format!(", and {owed} is owed until that is final") };
+        return Some(format!("you have waived this debt{until_final}"));
+    }
     if payment["owed"] == 0 && payment["repaid"] == 0 {
         return None;
     }
-    Some(format!("{} has been repaid, and {} is owed", amount(&payment["repaid"]), amount(&payment["owed"])))
+    // Only the device that signed a waiver can tell it from a repayment.
+    Some(format!("{settled} has been repaid or waived, and {owed} is owed"))
 }
 
 fn listing(debts: &Value) -> String {

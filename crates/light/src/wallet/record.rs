@@ -104,10 +104,11 @@ impl Record {
         )
     }
 
-    /// Whether no restore may take it back unnoticed: finality may rest on it, or it says that confirmed money is not there.
+    /// Whether no restore may take it back unnoticed: finality may rest on it, it says that confirmed money is not there,
+    /// or it ends a debt that the wallet would pay unasked.
     pub fn is_guarded(&self) -> bool {
         match self {
-            Self::Handover(_) => true,
+            Self::Handover(_) | Self::Debts(DebtRecord::Waived(_)) => true,
             Self::Confirmed(_, verdict) => verdict.moved == 0,
             Self::Entry(_, entry) => entry.judgement.is_final,
             Self::Evidence(evidence) | Self::EvidencePart(evidence) => !evidence.roots.is_empty(),

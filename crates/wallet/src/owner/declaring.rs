@@ -89,6 +89,9 @@ impl Owner {
 
     /// Proposes the next declaration that needs no word of hers.
     pub fn declare_next(&mut self, view: &dyn View) -> Option<LogEntry> {
+        if self.debts.may_be_outdated {
+            return None;
+        }
         if let Some(discharge) = self.discharge_next(view) {
             return Some(discharge);
         }

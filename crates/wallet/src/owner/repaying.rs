@@ -30,6 +30,8 @@ pub(super) struct OwnDebts {
     pub declined: BTreeSet<BlockId>,
     /// See [`Owner::note_unpaid_sales`].
     unpaid_sales: BTreeMap<BlockId, u64>,
+    /// See [`Owner::set_lacks_finality`].
+    pub may_be_outdated: bool,
 }
 
 impl OwnDebts {
@@ -49,6 +51,12 @@ impl Owner {
             (self.debts.liabilities, self.debts.as_of) = (liabilities, revision);
             self.debts.reviewed_seq = self.last_logged.map_or(0, |last| last.seq);
         }
+    }
+
+    /// Tells her whether the device lacks finality that it may have had on another disk or in the other role. A debt may have
+    /// ended by that, so meanwhile she repays and discharges nothing, and no order spends what is due.
+    pub fn set_lacks_finality(&mut self, lacks_finality: bool) {
+        self.debts.may_be_outdated = lacks_finality;
     }
 
     /// Whether to put off repaying unasked, because she has many debts and has only begun another batch of claims.
@@ -117,7 +125,11 @@ impl Owner {
 
     /// The cents of her balance that no order may spend, as of the last review.
     pub fn held_back(&self) -> u64 {
-        self.debts.liabilities.held_back
+        let Liabilities { held_back, list, .. } = &self.debts.liabilities;
+        if !self.debts.may_be_outdated {
+            return *held_back;
+        }
+        list.iter().map(|debt| debt.due).fold(*held_back, u64::saturating_add)
     }
 
     /// Proposes a repayment of as much of her first due debt as her balance covers.
@@ -144,6 +156,9 @@ impl Owner {
     }
 
     fn repay_due(&self, view: &dyn View, debt: &Liability) -> Option<LogEntry> {
+        if self.debts.may_be_outdated {
+            return None;
+        }
         let (head, balance) = (self.ready_head(view).ok()?, view.balance());
         if balance.has_waiting_send || balance.cents < debt.due && view.is_proving_balance() {
             return None;
@@ -158,6 +173,9 @@ impl Owner {
     /// Call it straight after [`Owner::review_history`].
     pub fn repay_optional(&self, view: &dyn View, send: &BlockId) -> Result<LogEntry, Refusal> {
         let head = self.ready_head(view)?;
+        if self.debts.may_be_outdated {
+            return Err(Refusal::NotReady);
+        }
         let debt = self.debts.liabilities.list.iter().find(|debt| debt.send == *send).ok_or(Refusal::NothingOwed)?;
         let amount = Amount::try_from(debt.due + debt.optional).map_err(|_| Refusal::NothingOwed)?;
         if view.balance().has_waiting_send {

@@ -11,7 +11,7 @@ use kestrel_store::{Disk, File};
 use kestrel_wallet::View;
 use serde::{Deserialize, Serialize};
 
-use super::shown::{Finality, Names};
+use super::shown::{Finality, Names, Waivers};
 
 const RECORD_BYTES: usize = 512;
 /// Bounds what is written for each block that the owner signs.
@@ -39,6 +39,8 @@ pub(super) struct Record {
     pub names: Names,
     /// Those that a lost disk held, while the device waits for them.
     pub lost_names: Option<Names>,
+    /// The waivers of her debts that a light wallet has shown.
+    pub waivers: Waivers,
 }
 
 /// The unanchored receives at the end of the owner's chain. A receive is determined by its parent and its send.

@@ -168,7 +168,7 @@ impl<D: Disk> Wallet<D> {
         let (Some(guard), Some(account)) = (&self.guard, &mut self.account) else { return };
         let (guarded, network) = (&mut account.earlier_finality.guarded, node.role.network());
         if guard.is_ahead {
-            guarded.checkpoint = guard.record.finality.checkpoint_in(network);
+            guarded.checkpoint = guard.record.finality.max(guard.record.waivers.stated_at).checkpoint_in(network);
         }
         guarded.names = guard.record.lost_names.map_or(0, |names| names.settled_by.checkpoint_in(network));
     }
@@ -177,6 +177,11 @@ impl<D: Disk> Wallet<D> {
     pub(crate) fn has_lost_names_back(&self, node: &Node<D>) -> bool {
         let lost = self.guard.as_ref().and_then(|guard| guard.record.lost_names);
         lost.is_some_and(|names| names.are_in(node.named_winners()))
+    }
+
+    /// Whether the owner has been shown a waiver of a debt of hers that her store may lack.
+    pub(crate) fn lacks_guarded_waiver(&self, node: &Node<D>) -> bool {
+        self.guard.as_ref().is_some_and(|guard| guard.record.waivers.are_missing(node))
     }
 
     /// The owner has chosen not to wait for the guard's checkpoint. The next flush takes that back to the data folder's.
@@ -259,6 +264,7 @@ impl<D: Disk> Wallet<D> {
         }
         record.finality_serial = record.finality_serial.max(shown.serial.unwrap_or(0));
         record.names.follow(network, shown.winners);
+        record.waivers.follow(node, shown.checkpoint_in_folder);
         if !awaits_names {
             record.lost_names = None;
         }
@@ -309,9 +315,17 @@ fn merge(network: &Network, owner: kestrel_lattice::Address, own: &[u8], others:
         record.finality = record.finality.max(other.finality);
         record.finality_serial = record.finality_serial.max(other.finality_serial);
         record.names = record.names.max(other.names);
+        record.waivers = record.waivers.max(other.waivers);
         record.lost_names = record.lost_names.max(other.lost_names);
         if other.block > record.block {
-            (record.block, receives) = (other.block, other_receives);
+            (record.block, record.batched, receives) = (other.block, other.batched, other_receives);
+        } else if other.block == record.block {
+            // A batch signs no block, so nothing says which of the two is the later.
+            if other.batched.is_some_and(|last| !receives.names(last)) {
+                record.batched = other.batched;
+            }
+            let more = Vec::from_iter(other_receives.batch.into_iter().filter(|send| !receives.names(send.hash)));
+            receives.batch.extend(more);
         }
     }
     (record, receives)

@@ -67,6 +67,36 @@ fn key_rotation(network: &Network) -> Option<u64> {
     Some(network.handover()?.handover.as_ref()?.serial)
 }
 
+/// Stands for the waivers that a light wallet has had in statements. No leaf shows them, and the wallet may hold no root of their time.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Waivers {
+    /// The state root of the node that told of the last one.
+    pub stated_at: Finality,
+    count: usize,
+}
+
+impl Waivers {
+    /// Whether the owner's store may lack one of them. A node with a later root has told a light wallet of all that are real.
+    pub fn are_missing<D: Disk>(&self, node: &Node<D>) -> bool {
+        let root = self.stated_at.checkpoint_in(node.role.network());
+        match node.role.wallet() {
+            Some(wallet) => wallet.waiver_count() < self.count && wallet.certified_root() <= root,
+            None => node.lattice().last_checkpoint().0 < root,
+        }
+    }
+
+    /// Makes it stand for a light wallet's waivers, unless that lacks some.
+    pub fn follow<D: Disk>(&mut self, node: &Node<D>, checkpoint_in_folder: u64) {
+        if let Some(wallet) = node.role.wallet()
+            && wallet.waiver_count() != self.count
+            && !self.are_missing(node)
+        {
+            let stated_at = Finality::at(node.role.network(), wallet.statement_root().max(checkpoint_in_folder));
+            *self = Self { stated_at, count: wallet.waiver_count() };
+        }
+    }
+}
+
 /// Stands for a set of batches of named winners. They arrive in any order, so their highest checkpoint does not identify them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Names {

@@ -18,8 +18,11 @@ use serde::{Deserialize, Serialize};
 pub(super) use sums::DebtSums;
 
 use super::payments::Payments;
-use super::{Entry, Record};
+use super::{Entry, LightWallet, Record};
 use crate::Statement;
+
+/// The most waivers that a wallet keeps. A lying node could otherwise add to them without end.
+const MOST_WAIVERS: usize = 1024;
 
 /// One entry of a light wallet's log that concerns debts.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,7 +42,7 @@ pub enum DebtRecord {
     Discharges(BlockId, Discharge),
     /// The same for a waiver or a ruling.
     Declares(BlockId),
-    /// The last statement's [`Statement::waived`].
+    /// More of the owner's lost sends that their payees have waived. A waiver cannot be undone, so a node that lacks one is behind.
     Waived(Vec<BlockId>),
     /// This send from or to the owner refunds that sale. The record comes before the send's entry.
     Refunds(BlockId, BlockId),
@@ -56,7 +59,7 @@ pub(super) struct KnownDebts {
     /// See [`DebtRecord::Declares`].
     declarations: BTreeSet<BlockId>,
     /// See [`DebtRecord::Waived`].
-    waived: Vec<BlockId>,
+    waived: BTreeSet<BlockId>,
     /// See [`DebtRecord::Loser`].
     losers: BTreeMap<BlockId, BlockId>,
     /// The same for the sends in her wallet log that may yet turn out to have lost.
@@ -81,6 +84,24 @@ impl From<DebtRecord> for Record {
     }
 }
 
+impl LightWallet {
+    /// Takes the owner's waived sends from a lattice that this device has kept.
+    pub fn add_waivers(&mut self, sends: Vec<BlockId>) {
+        self.records.extend(self.debts.note_waivers(sends));
+        self.revision += 1;
+    }
+
+    /// How many of the owner's sends are known to be waived.
+    pub fn waiver_count(&self) -> usize {
+        self.debts.waived.len()
+    }
+
+    /// The newest state root of a node whose statement has been taken. The wallet itself need not hold that root.
+    pub fn statement_root(&self) -> u64 {
+        self.debts.statement.0
+    }
+}
+
 impl KnownDebts {
     pub fn new(owner: Address, agency: Address) -> Self {
         let (repayments, losers, logged_sends, logged_ends, read_branches, statement, stated) = Default::default();
@@ -91,7 +112,7 @@ impl KnownDebts {
             refunds: Refunds::new(owner),
             discharges: BTreeMap::new(),
             declarations: BTreeSet::new(),
-            waived: Vec::new(),
+            waived: BTreeSet::new(),
             losers,
             logged_sends,
             logged_ends,
@@ -235,14 +256,18 @@ impl KnownDebts {
             return Vec::new();
         }
         let mut records = self.hear_made_good(payments, &mut statement);
-        let waived = std::mem::take(&mut statement.waived);
-        if waived != self.waived {
-            records.push(self.apply(DebtRecord::Waived(waived)));
-        }
-        if *statement != self.statement.1 {
+        records.extend(self.note_waivers(std::mem::take(&mut statement.waived)));
+        // Even if nothing else is new, the root keeps a node that is behind from replacing what this one has said.
+        if root > self.statement.0 || *statement != self.statement.1 {
             records.push(self.apply(DebtRecord::Statement(root, statement)));
         }
         records
+    }
+
+    /// Returns a [`DebtRecord::Waived`] of those that are news.
+    fn note_waivers(&mut self, mut sends: Vec<BlockId>) -> Option<Record> {
+        sends.retain(|send| !self.waived.contains(send));
+        if sends.is_empty() { None } else { Some(self.apply(DebtRecord::Waived(sends))) }
     }
 
     /// The digest for a query to name. After a start with a stored statement it matches no other, not even an empty one.
@@ -263,7 +288,12 @@ impl KnownDebts {
             DebtRecord::Discharges(send, discharge) => _ = self.discharges.insert(*send, *discharge),
             DebtRecord::Declares(send) => _ = self.declarations.insert(*send),
             DebtRecord::Refunds(send, sale) => self.refunds.insert(*send, *sale),
-            DebtRecord::Waived(sends) => self.waived.clone_from(sends),
+            DebtRecord::Waived(sends) => {
+                self.waived.extend(sends);
+                while self.waived.len() > MOST_WAIVERS {
+                    self.waived.pop_first();
+                }
+            }
             DebtRecord::Loser(send, after) => _ = self.losers.insert(*send, *after),
             DebtRecord::BranchRead(tip) => _ = self.read_branches.insert(*tip),
             DebtRecord::Owing(send, owing) => _ = self.stated.insert(*send, *owing),
@@ -286,12 +316,12 @@ impl KnownDebts {
         records.extend(self.discharges.iter().map(|(send, it)| DebtRecord::Discharges(*send, *it)));
         records.extend(self.declarations.iter().copied().map(DebtRecord::Declares));
         if !self.waived.is_empty() {
-            records.push(DebtRecord::Waived(self.waived.clone()));
+            records.push(DebtRecord::Waived(self.waived.iter().copied().collect()));
         }
         records.extend(self.losers.iter().map(|(send, after)| DebtRecord::Loser(*send, *after)));
         records.extend(self.read_branches.iter().copied().map(DebtRecord::BranchRead));
         records.extend(self.stated.iter().map(|(send, owing)| DebtRecord::Owing(*send, *owing)));
-        if self.statement.1 != Statement::default() {
+        if self.statement != (0, Statement::default()) {
             records.push(DebtRecord::Statement(self.statement.0, Box::new(self.statement.1.clone())));
         }
         records.into_iter().map(Record::from).collect()

@@ -255,8 +255,9 @@ impl<'a> DebtSums<'a> {
         losers.extend(self.unsigned_losers());
         let Some(fork) = lost::first_fork(&losers) else { return PaidOrders::default() };
         let winners = Vec::from_iter(self.winners_from(fork).map(|send| self.sent(&send)));
-        let waived = BTreeSet::from_iter(self.known.waived.iter().copied());
-        PaidOrders::new(&losers, &winners, &waived, |named| self.listed(named).is_none_or(|send| send.has_lost()))
+        PaidOrders::new(&losers, &winners, &self.known.waived, |named| {
+            self.listed(named).is_none_or(|send| send.has_lost())
+        })
     }
 
     /// Whether her own blocks leave room for a loser that a node holds with no signature.
