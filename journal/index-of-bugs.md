@@ -340,3 +340,5 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A node asked for its next gap five minutes late](gap-filled-another-way.md) |
 | | [A light wallet sent a head without the blocks before it](light-head-without-its-chain.md) |
 | | [A change of store changed what a stall was told](owner-and-stores.md) |
+| | [A wallet paid a debt that its owner had been shown as waived](forgotten-waivers.md) |
+| | [What a power cut or a second guard lost](power-cuts-and-guards.md) |

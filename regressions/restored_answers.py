@@ -165,5 +165,30 @@ def old_disk_calls_its_history_complete_though_its_guard_knows_better(binary: Pa
         return status != 200 or is_listed or page["incomplete"], seen
 
 
+@case
+def old_disk_calls_a_flagged_account_good(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall has shown that an account is in arrears. She is restored with her guard, and has met nobody yet."""
+    with running(binary, "p-h p'-G s-G h-G") as mesh:
+        debtor, copy, stall, victim, gateway = mesh["p p' s h G"]
+        stall.keeps_guard = True
+        stall.back_up()
+        stall.ready()
+        mesh.cut("h-G")
+        debtor.pay(victim, 3000)
+        copy.see_final(copy.pay(gateway, GRANT))
+        copy.kill()
+        mesh.heal("h-G")
+        path = f"standings/{debtor.address}"
+        need(lambda: stall.ask(path)[1].get("standing") == "arrears", "flag")
+        stall.see_final(stall.pay(gateway, 1))
+        mesh.cut("s-G")
+        stall.restart("old" if trigger else None)
+        time.sleep(5)
+        status, answer = stall.ask(path)
+        flagged = stall.ask("standings")[1].get("flagged")
+        seen = f"the standing gets {status} {answer.get('standing')}, and the list has {flagged} accounts"
+        return answer.get("standing") != "good" and flagged != 0, seen
+
+
 if __name__ == "__main__":
     main()

@@ -29,6 +29,7 @@ pub async fn standing(State(phone): State<Phone>, Path(address): Path<String>) -
 #[utoipa::path(get, path = "/v1/standings", params(Paging), responses(
     (status = 200, description = "As far as this device knows", body = FlaggedAccounts),
     (status = 422, description = "`after` is no address"),
+    (status = 503, description = "This device has not caught up since it started"),
 ))]
 pub async fn flagged(
     State(phone): State<Phone>,

@@ -68,13 +68,17 @@ impl Phone {
     /// The flagged accounts that it knows of, in order of address.
     pub async fn flagged_accounts(&self, after: Option<Address>) -> Result<FlaggedAccounts, Error> {
         let page = self.handle.with(move |device| {
+            // An old disk may have forgotten some.
+            if !device.may_answer_look_ups() {
+                return Err(Error::NotCaughtUp);
+            }
             let all = device.flagged_accounts();
             let cleared = device.standings().iter().filter(|standing| !all.contains(&standing.account())).count();
             let mut rest = all.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
             let accounts = Vec::from_iter(rest.by_ref().take(PAGE).map(|address| Standing::of(device, address)));
             let next = rest.next().and(accounts.last()).map(|last| last.address.clone());
-            FlaggedAccounts { flagged: all.len(), cleared, accounts, next }
+            Ok(FlaggedAccounts { flagged: all.len(), cleared, accounts, next })
         });
-        Ok(page.await?)
+        page.await?
     }
 }
