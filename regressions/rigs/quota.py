@@ -17,3 +17,9 @@ def start_under_quota(mesh: Mesh, node: Phone) -> Path:
     node.ready()
     need(node.money, "balance")
     return Path(f"{node.data}.full")
+
+
+def restart_under_quota(mesh: Mesh, node: Phone) -> Path:
+    """The same for a node that is running."""
+    node.kill()
+    return start_under_quota(mesh, node)

@@ -198,6 +198,70 @@ fn damage_ends_no_warning_of_a_stand_in() {
     assert_eq!(scene.sweep("warnings-")[0].advice, Some(Advice::Risky));
 }
 
+/// Only the payments that had arrived are doubted.
+#[test]
+#[should_panic(expected = "a known cheat's payment is accepted")]
+fn cheat_is_forgotten_with_both_copies_of_the_warnings() {
+    use warnings::{GATEWAY, OWNER};
+    let (mut mesh, send) = warnings::paid_by_a_cheat_whom_only_a_stand_in_knew();
+    let disk = mesh.backup(OWNER);
+    disk.tamper(|name, bytes, _| bytes.truncate(if name.starts_with("warnings-") { 0 } else { usize::MAX }));
+    mesh.start_from(OWNER, disk);
+    mesh.join(GATEWAY, OWNER);
+    mesh.wait(150);
+    assert_ne!(advice(&mut mesh, OWNER, &send), Some(Advice::Accept), "a known cheat's payment is accepted");
+}
+
+/// The stall's disk is full when the notice comes. She is then paid in a village that is cut off.
+fn restart_after_a_full_disk(kinds: &str, gets_room_first: bool) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(kinds);
+    mesh.disk(STALL).set_room(Some(0));
+    let notice = crate::notice::signed(&mesh, 1, None);
+    assert!(mesh[STALL].take_notice(notice));
+    mesh.wait(1);
+    mesh.disk(STALL).set_room(None);
+    mesh.wait(if gets_room_first { 10 } else { 0 });
+    for _ in 0..2 {
+        mesh.cut_power(STALL);
+        mesh.join(PAYER, STALL);
+        mesh.wait(70);
+    }
+    let send = mesh.pay(PAYER, STALL, 500);
+    mesh.wait(70);
+    (mesh, send)
+}
+
+fn advice(mesh: &mut Mesh, node: usize, send: &BlockId) -> Option<Advice> {
+    review(mesh, node);
+    let page = mesh[node].page(Limit { cents: 1_000_000, written_off: 0 });
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+#[test]
+fn news_that_got_room_before_the_restart_costs_no_sale() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, send) = restart_after_a_full_disk(kinds, true);
+        assert_eq!(advice(&mut mesh, STALL, &send), Some(Advice::Accept), "{kinds}");
+    }
+}
+
+#[test]
+fn lost_news_makes_sales_risky_until_the_owner_overrules_or_the_ledger_is_back() {
+    for (kinds, overrules) in [("LGll", true), ("LGll", false), ("LGFF", true), ("LGFF", false)] {
+        let (mut mesh, send) = restart_after_a_full_disk(kinds, false);
+        assert_eq!(advice(&mut mesh, STALL, &send), Some(Advice::Risky), "{kinds}");
+        if overrules {
+            assert!(mesh[STALL].can_overrule() && mesh[STALL].overrule_wait().unwrap());
+        } else {
+            mesh.chain(&[LEDGER, GATEWAY, STALL]);
+            mesh.within(200, |mesh| !mesh[STALL].has_lost_warnings());
+        }
+        assert_eq!(advice(&mut mesh, STALL, &send), Some(Advice::Accept), "{kinds}");
+        mesh.cut_power(STALL);
+        assert!(!mesh[STALL].has_lost_warnings(), "{kinds}");
+    }
+}
+
 /// Gives a call more and more room until it succeeds. `is_kept` says whether the disk has what the call does.
 fn refuse_each_write(
     mesh: &mut Mesh,

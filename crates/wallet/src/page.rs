@@ -33,6 +33,8 @@ pub struct Page<'a> {
     possible_written_off: u64,
     /// See [`Facts::lacks_a_sale`].
     unknown_sales: Vec<BlockId>,
+    /// See [`Facts::has_lost_warnings`].
+    has_lost_warnings: bool,
     /// If the programme's last day for selling is over: when it ended, and the agency.
     end_of_selling: Option<(u32, Address)>,
 }
@@ -134,12 +136,25 @@ pub enum Loss {
 impl<'a> Page<'a> {
     /// Call it straight after [`Owner::review_history`], with a view of the same moment.
     pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit, unknown_sales: Vec<BlockId>) -> Self {
-        Self { owner, view, limit, possible_written_off: 0, unknown_sales, end_of_selling: None }
+        Self {
+            owner,
+            view,
+            limit,
+            possible_written_off: 0,
+            unknown_sales,
+            has_lost_warnings: false,
+            end_of_selling: None,
+        }
     }
 
     /// Makes every purchase risky that has arrived in this minute or later. A payment from or to the agency is no purchase.
     pub fn end_selling(&mut self, minute: u32, agency: Address) {
         self.end_of_selling = Some((minute, agency));
+    }
+
+    /// See [`Facts::has_lost_warnings`].
+    pub fn note_lost_warnings(&mut self) {
+        self.has_lost_warnings = true;
     }
 
     /// Counts these of her [`Page::final_losses`] and unknown sales against her limit no longer.
@@ -353,6 +368,7 @@ impl<'a> Page<'a> {
             // Spending a payment's money does not make that payment any safer.
             at_risk: at_risk.max(state.moved),
             lacks_a_sale: !self.unknown_sales.is_empty(),
+            has_lost_warnings: self.has_lost_warnings,
             is_after_last_day: self.is_after_last_day(send, state),
             limit: self.limit.cents,
         };

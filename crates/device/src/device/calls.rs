@@ -140,6 +140,7 @@ forward! {
     fn view(&self) -> Option<Box<dyn View + '_>> = wallet(node);
     fn may_sign(&self) -> bool = wallet(node);
     fn is_saved(&self, id: &BlockId) -> Option<bool> = wallet();
+    fn has_unlogged_receipts(&self) -> bool = wallet();
     fn unsaved(&self) -> usize = wallet();
     fn payment(&self, id: &BlockId) -> Option<Judgement> = wallet(node, cx);
     fn look_up_payment(&mut self, id: &BlockId) -> Lookup = wallet(node, cx);
@@ -177,7 +178,8 @@ forward! {
     fn readiness(&self) -> Option<Readiness> = wallet(node);
     fn has_met_peer(&self) -> bool = wallet();
     fn can_overrule(&self) -> bool = wallet(node, cx);
-    fn can_give_up_disputes(&self) -> bool = wallet(node);
+    fn can_give_up_warnings(&self) -> bool = wallet(node);
+    fn has_lost_warnings(&self) -> bool = wallet(node);
     fn overrule_wait(&mut self) -> io::Result<bool> = wallet(node, cx);
 
     // node/closing_orders
@@ -244,7 +246,6 @@ forward! {
     fn keep_for_payee(&self, id: BlockId) -> Option<Keep> = node(cx);
     fn checkpoint_if_full(&self) -> Option<u64> = node();
     fn balance_checkpoint(&self) -> u64 = node();
-    fn has_lost_disputes(&self) -> bool = node();
     fn is_balance_stale(&self) -> bool = node(cx);
     fn is_look_up_stalled(&self, payee: &Address) -> bool = node(cx);
     fn is_payee_checked(&self, payee: &Address) -> bool = node(cx);

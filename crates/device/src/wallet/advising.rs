@@ -27,6 +27,7 @@ impl<D: Disk> Wallet<D> {
     /// Call it before the owner may claim in a flush.
     pub(crate) fn prepare_advice(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         self.log_lost_sales(node, cx);
+        self.poll_unsaved_news(node, cx);
         let Some(account) = &mut self.account else { return };
         let claimed = match cx.transport.best_node_in_reach() {
             Some(Destination::Ledger) => Nearby::Ledger,

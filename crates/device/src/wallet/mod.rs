@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `paying`, `batching`, `declaring`, `wallet_log` | signing, and the log of what she has signed |
 //! | `own_chain`, `head_query`, `head_shortcut`, `waits`, `guard` | where her chain ends, which decides whether she may sign |
-//! | `finality`, `role_change`, `stand_in` | what she may have been shown before, which decides what she is shown now |
+//! | `finality`, `role_change`, `stand_in`, `lost_news` | what she may have been shown before, which decides what she is shown now |
 //! | `witness`, `settled_blocks`, `codes` | getting her payment saved, and to its payee |
 //! | `requests`, `refunding`, `sales`, `notes`, `advising` | her till and its refunds, and the requests that she has paid |
 //! | `order_tags`, `unpaid_sales` | whether a lost send was retried, as its payer and its payee find out |
@@ -45,6 +45,7 @@ pub(crate) mod guard;
 mod head_query;
 mod head_shortcut;
 pub(crate) mod issuing;
+mod lost_news;
 mod lost_phones;
 mod notes;
 pub(crate) mod order_tags;
@@ -88,6 +89,7 @@ pub struct Wallet<D: Disk> {
     log_reads: Meter<()>,
     pub(crate) calendar: batching::Calendar,
     lost_sales: advising::LostSales,
+    news: lost_news::News,
 }
 
 impl<D: Disk> Wallet<D> {
@@ -104,6 +106,7 @@ impl<D: Disk> Wallet<D> {
             log_reads: settled_blocks::meter(),
             calendar: batching::Calendar::default(),
             lost_sales: advising::LostSales::None,
+            news: lost_news::News::read(disk)?,
         })
     }
 }
@@ -172,6 +175,7 @@ impl<D: Disk> Wallet<D> {
         self.sync_signed(cx);
         if cx.failure.is_none() {
             node.role.write(cx);
+            self.mark_unsaved_news(node, cx);
         }
     }
 

@@ -202,7 +202,7 @@ impl<D: Disk> Wallet<D> {
 
     /// See [`Owner::repay_optional`]. Call it straight after [`Wallet::review_history`] has said that no work is left.
     pub fn repay(&mut self, node: &mut Node<D>, cx: &mut Context<D>, send: &BlockId) -> Result<BlockId, Refusal> {
-        if node.write_offs.is_awaited(&node.role) {
+        if self.news.is_lost() || node.write_offs.is_awaited(&node.role) {
             return Err(Refusal::NotReady);
         }
         self.sign(node, cx, self.propose(node, |owner, view| owner.repay_optional(view, send))?)
@@ -325,6 +325,9 @@ impl<D: Disk> Wallet<D> {
     pub fn page<'a>(&'a self, node: &'a Node<D>, cx: &Context<D>, limit: Limit) -> Page<'a> {
         let owner = self.owner().expect("only an owner has a page");
         let mut page = Page::new(owner, node.role.view(), limit, self.unknown_sales(node, cx));
+        if self.news.is_lost() {
+            page.note_lost_warnings();
+        }
         if let Some(minute) = node.end_of_selling() {
             page.end_selling(minute, node.network().agency_address());
         }
@@ -468,7 +471,7 @@ impl<D: Disk> Wallet<D> {
 
     /// Repays what is due, as far as the balance goes. Says whether it has stopped early, to let other work go on.
     fn repay_due(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
-        if node.write_offs.is_awaited(&node.role) {
+        if self.news.is_lost() || node.write_offs.is_awaited(&node.role) {
             return false;
         }
         node.write_offs.tell_wallet(&mut node.role);
@@ -590,6 +593,11 @@ impl<D: Disk> Wallet<D> {
                 break;
             }
         }
+    }
+
+    /// Whether the disk has had no room to record a witness's receipt.
+    pub fn has_unlogged_receipts(&self) -> bool {
+        self.account.as_ref().is_some_and(|account| !account.unlogged_receipts.is_empty())
     }
 
     /// A payment is saved only once the log says so. Returns false if there is no room for that yet.

@@ -25,13 +25,13 @@ impl<D: Disk> Wallet<D> {
     pub fn can_overrule(&self, node: &Node<D>, cx: &Context<D>) -> bool {
         self.can_overrule_signing(node) && !self.awaits_earlier_blocks(node)
             || self.can_give_up_income(node)
-            || self.can_give_up_disputes(node)
+            || self.can_give_up_warnings(node)
             || self.is_stranded_by_closed_relays(node, cx)
     }
 
-    /// Whether she may sign, and can decide to go on without [lost disputes](Node::has_lost_disputes).
-    pub fn can_give_up_disputes(&self, node: &Node<D>) -> bool {
-        node.has_lost_disputes() && self.may_sign(node)
+    /// Whether she may sign, and can decide to go on without [lost warnings](Wallet::has_lost_warnings).
+    pub fn can_give_up_warnings(&self, node: &Node<D>) -> bool {
+        self.has_lost_warnings(node) && self.may_sign(node)
     }
 
     /// Whether its owner has long waited for a neighbour's answer, and has only closed keys' links, which carry none.
@@ -67,16 +67,8 @@ impl<D: Disk> Wallet<D> {
         if self.can_give_up_income(node) {
             return self.give_up_income(node, cx).map(|()| true);
         }
-        if self.can_give_up_disputes(node) {
-            if !self.keep_all(node, cx) {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            return node
-                .role
-                .full_mut()
-                .expect("only a full node has disputes")
-                .overrule_lost_disputes(cx)
-                .map(|()| true);
+        if self.can_give_up_warnings(node) {
+            return self.overrule_lost_warnings(node, cx).map(|()| true);
         }
         if self.awaits_earlier_blocks(node) {
             return Ok(false);

@@ -289,17 +289,17 @@ fn owner_or_a_checkpoint_ends_the_doubt_of_new_sales_after_lost_disputes() {
         let (mut mesh, send) = dispute_that_a_full_disk_has_refused();
         mesh.cut_power(NODE);
         mesh.join(NODE, PAYER);
-        mesh.within(60, |mesh| mesh[NODE].has_lost_disputes() && mesh[NODE].can_overrule());
+        mesh.within(60, |mesh| mesh[NODE].has_lost_warnings() && mesh[NODE].can_overrule());
         if overrules {
             assert!(mesh[NODE].overrule_wait().unwrap());
         } else {
             mesh.stop_meddling();
             mesh.chain(&[TOWN, LEDGER, NODE]);
-            mesh.within(200, |mesh| !mesh[NODE].has_lost_disputes());
+            mesh.within(200, |mesh| !mesh[NODE].has_lost_warnings());
             mesh.wait(5);
         }
         mesh.cut_power(NODE);
-        assert!(!mesh[NODE].has_lost_disputes() && !mesh[NODE].can_overrule());
+        assert!(!mesh[NODE].has_lost_warnings() && !mesh[NODE].can_overrule());
         if overrules {
             mesh.join(NODE, PAYER);
             mesh.wait(10);

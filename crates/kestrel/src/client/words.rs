@@ -186,8 +186,8 @@ pub(super) fn status(status: &Value) -> String {
         None if status["can_overrule"] == true && status["waits_for"] == "neighbours" => {
             "may not sign until a certified node has answered, or its owner runs `kestrel overrule`".into()
         }
-        None if status["has_lost_disputes"] == true && status["may_sign"] == true => {
-            "has lost its record of disputed money; provisional payments are risky until it has caught up with a peer, \
+        None if status["has_lost_warnings"] == true && status["may_sign"] == true => {
+            "may have lost warnings to a full disk or to damage; provisional payments are risky until it has caught up, \
              or its owner runs `kestrel overrule`"
                 .into()
         }

@@ -60,11 +60,11 @@ pub struct Status {
     waits_for: Option<&'static str>,
     /// Whether the owner can end that wait with `POST /v1/wallet/overrule`. If she may sign, it is the wait for a payment
     /// that she had claimed on a lost disk, or for what was settled there, which withholds her balance. Or else it
-    /// is that of `has_lost_disputes`.
+    /// is that of `has_lost_warnings`.
     can_overrule: bool,
-    /// Damage or a full disk has taken this full node's record of money that may have been spent elsewhere. It advises
-    /// accepting no provisional payment until it has caught up with a peer.
-    has_lost_disputes: bool,
+    /// Damage or a full disk may have taken what spoke against payments. It advises accepting none that is provisional
+    /// until it has caught up.
+    has_lost_warnings: bool,
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.
     dropped_bytes: usize,
@@ -188,7 +188,7 @@ pub async fn status(State(phone): State<Phone>) -> Result<Json<Status>, Problem>
             may_sign: device.may_sign(),
             waits_for: device.readiness().and_then(Readiness::waits_for),
             can_overrule: device.can_overrule(),
-            has_lost_disputes: device.has_lost_disputes(),
+            has_lost_warnings: device.has_lost_warnings(),
             storage_full: device.is_storage_full(),
             dropped_bytes: device.dropped_bytes(),
             repaired_files: store.map_or(0, |it| it.repaired()),

@@ -96,7 +96,7 @@ impl Phone {
                 self.handle.visit(author, with_note(note, Owner::Receipt(receipt))).await?;
                 match self.handle.with(move |device| device.is_saved(&id)).await? {
                     Some(true) => Ok(Scanned::Receipt { id, reply: self.answer_in_passing(author, question).await? }),
-                    Some(false) => Err(BadCode::Damaged.into()),
+                    Some(false) => Err(self.unless_disk_is_full(BadCode::Damaged).await),
                     None => Err(BadCode::NotForThisPhone.into()),
                 }
             }
@@ -138,7 +138,7 @@ impl Phone {
             }
         }
         if !is_listed().await? {
-            return Err(BadCode::NotKept.into());
+            return Err(self.unless_disk_is_full(BadCode::NotKept).await);
         }
         let Some(receipt) = receipt else {
             return Ok(Scanned::Payment { id, was_known, reply: Vec::new(), asks: false });
@@ -146,6 +146,15 @@ impl Phone {
         let question = self.open_question().await?;
         let reply = self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt, question })).await?;
         Ok(Scanned::Payment { id, was_known, reply, asks: question.is_some() })
+    }
+
+    /// A sound code has no effect on a full disk, and must not be blamed for that.
+    async fn unless_disk_is_full(&self, fault: BadCode) -> Error {
+        match self.handle.with(|device| device.is_storage_full() || device.has_unlogged_receipts()).await {
+            Ok(true) => kestrel_wallet::Refusal::StorageFull.into(),
+            Ok(false) => fault.into(),
+            Err(stopped) => stopped.into(),
+        }
     }
 
     /// This phone's question, while no neighbour has answered it.

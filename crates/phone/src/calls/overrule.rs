@@ -46,7 +46,7 @@ impl Phone {
     pub async fn overrule(&self, shown: Option<String>) -> Result<Option<&'static str>, Error> {
         let overruled = self.handle.with(move |device| {
             let signing_wait = device.readiness().and_then(|readiness| readiness.waits_for());
-            let wait = if device.can_give_up_income() || device.can_give_up_disputes() {
+            let wait = if device.can_give_up_income() || device.can_give_up_warnings() {
                 Some("income")
             } else {
                 signing_wait

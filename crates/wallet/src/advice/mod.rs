@@ -56,6 +56,8 @@ pub struct Facts {
     pub at_risk: u64,
     /// A receive has come back to an old disk without its send, so `at_risk` lacks a sale of unknown size.
     pub lacks_a_sale: bool,
+    /// The last run ended on a full disk, and may have known of something against this payment or its payer.
+    pub has_lost_warnings: bool,
     /// It arrived after the last day for selling in the agency's notice, so even if it is final, nobody may cash it.
     pub is_after_last_day: bool,
     /// How much of that she will bear.
@@ -97,7 +99,7 @@ impl Facts {
         if self.expects_finality {
             return Advice::Wait;
         }
-        if check == Check::Outdated || origin == Origin::Untraced || self.lacks_a_sale {
+        if check == Check::Outdated || origin == Origin::Untraced || self.lacks_a_sale || self.has_lost_warnings {
             return Advice::Risky;
         }
         if self.is_counted && self.has_met_peer && !self.is_closed { Advice::Accept } else { Advice::Wait }

@@ -22,6 +22,7 @@ const CONTEXT: Facts = Facts {
     equivocation: false,
     at_risk: 0,
     lacks_a_sale: false,
+    has_lost_warnings: false,
     is_after_last_day: false,
     limit: 100,
 };

@@ -48,6 +48,7 @@ pub(super) async fn catch_up(State(wallet): State<Arc<Wallet>>) -> Result<Json<F
     (status = 200, description = "What has come of it", body = inline(Scanned)),
     (status = 422, description = "It is damaged, too large, or not meant for this phone"),
     (status = 503, description = "It is a question, and this device has not caught up itself"),
+    (status = 507, description = "The disk is full. Free some room, and scan it again"),
 ))]
 pub(super) async fn take(
     State(wallet): State<Arc<Wallet>>,

@@ -50,7 +50,7 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
 ///
 /// If she may sign already, this ends the wait for a payment that she had claimed on a lost disk, or for what was settled
 /// there. That risks no money: her balance and her earlier payments are shown as they are known, and may be out of date.
-/// With the status's `has_lost_disputes`, the wait `income` is for those. A later payment may then be accepted though its
+/// With the status's `has_lost_warnings`, the wait `income` is for those. A later payment may then be accepted though its
 /// money has been spent elsewhere.
 #[utoipa::path(post, path = "/v1/wallet/overrule", request_body = Request, responses(
     (status = 200, description = "The wait is over, or there was none", body = Overruled),

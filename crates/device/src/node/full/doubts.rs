@@ -73,7 +73,7 @@ impl DoubtsFile {
 
 impl<D: Disk> Node<D> {
     /// Whether it doubts every provisional payment, since damage or a full disk has taken the record of its disputes.
-    pub fn has_lost_disputes(&self) -> bool {
+    pub(crate) fn has_lost_disputes(&self) -> bool {
         self.full().is_some_and(|full| full.lag().doubts_every_block())
     }
 }
@@ -81,10 +81,11 @@ impl<D: Disk> Node<D> {
 impl<D: Disk> Full<D> {
     /// The owner goes on without the lost disputes. All blocks must be durable by now.
     pub(crate) fn overrule_lost_disputes(&mut self, cx: &mut Context<D>) -> io::Result<()> {
-        tracing::warn!("the owner has overruled the wait for the disputes that were lost");
+        if !self.lag().doubts_every_block() {
+            return Ok(());
+        }
         self.stop_doubting_later_blocks();
         self.save_doubts(cx);
-        cx.has_news = true;
         if self.has_new_doubts() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 

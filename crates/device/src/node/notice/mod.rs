@@ -56,6 +56,10 @@ impl Notices {
         Self { stored: stored.filter(|stored| stored.notice.is_authentic(network)), ..Self::default() }
     }
 
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
     pub fn link_down(&mut self, peer: Peer) {
         self.links.remove(&peer);
     }

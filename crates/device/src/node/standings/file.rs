@@ -31,6 +31,10 @@ impl<F: File> StandingsFile<F> {
         (file, records.into_iter().filter(|(tag, _)| *tag == key).map(|(_, standing)| standing).collect())
     }
 
+    pub fn has_unsaved(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
     pub fn note(&mut self, account: Address) {
         self.unsaved.insert(account);
     }

@@ -103,6 +103,11 @@ impl<D: Disk> StandingService<D> {
         Ok(())
     }
 
+    /// Whether the disk has had no room for some standing.
+    pub fn has_unsaved(&self) -> bool {
+        self.file.has_unsaved()
+    }
+
     pub fn poll(&mut self, role: &mut AnyRole<D>, cx: &mut Context<D>) {
         self.winners.poll(role, cx);
         if let AnyRole::Full(full) = role

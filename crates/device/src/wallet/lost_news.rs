@@ -1,0 +1,107 @@
+//! What a full disk has no room for is still shown: a rival of a payment, a failed check, the notice, a standing or a waiver.
+//! A restart must not take that back in silence.
+//!
+//! So an empty file, which takes no room, exists for as long as any such news is only in memory. After a start that finds it,
+//! no provisional payment is accepted and nothing is repaid unasked. That ends once the ledger has been in reach for long
+//! enough to bring the news again, or when the owner overrules.
+
+use std::io;
+use std::time::Duration;
+
+use kestrel_light::Destination;
+use kestrel_store::{Disk, File};
+use kestrel_sync::Timer;
+
+use crate::{Context, Node, Wallet};
+
+const MARKER: &str = "news.unsaved";
+
+pub(crate) enum News {
+    /// The disk has all that the owner may have been shown.
+    Saved,
+    /// The marker exists, and this run still has the news.
+    Unsaved,
+    /// The marker is from an earlier run.
+    Lost { connected_since: Option<Duration> },
+}
+
+impl News {
+    pub fn read(disk: &impl Disk) -> io::Result<Self> {
+        if !disk.names()?.iter().any(|name| name == MARKER) {
+            return Ok(Self::Saved);
+        }
+        tracing::warn!("the disk was full when the last run ended, so provisional payments are risky for now");
+        Ok(Self::Lost { connected_since: None })
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Lost { .. })
+    }
+}
+
+impl<D: Disk> Wallet<D> {
+    /// Whether damage or a full disk may have taken what spoke against payments. None that is provisional is accepted then.
+    pub fn has_lost_warnings(&self, node: &Node<D>) -> bool {
+        self.news.is_lost() || node.has_lost_disputes()
+    }
+
+    /// The owner goes on without those.
+    pub(crate) fn overrule_lost_warnings(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> io::Result<()> {
+        if !self.keep_all(node, cx) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        tracing::warn!("the owner has overruled the wait for the warnings that were lost");
+        cx.has_news = true;
+        if self.news.is_lost() {
+            self.news = News::Unsaved;
+            self.remove_news_marker(node, cx);
+        }
+        match node.role.full_mut() {
+            Some(full) => full.overrule_lost_disputes(cx),
+            None => Ok(()),
+        }
+    }
+
+    fn has_unsaved_news(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        let Some(owner) = self.owner() else { return false };
+        cx.storage_full
+            || node.notices.is_unsaved()
+            || node.standings.has_unsaved()
+            || !owner.unlogged_for_advice().is_empty()
+    }
+
+    /// Call it after the logs have been written, and before any client is answered.
+    pub(crate) fn mark_unsaved_news(&mut self, node: &Node<D>, cx: &mut Context<D>) {
+        if matches!(self.news, News::Saved)
+            && self.has_unsaved_news(node, cx)
+            && let Ok(mut marker) = cx.disk.open(MARKER)
+        {
+            cx.note_sync(marker.sync());
+            self.news = News::Unsaved;
+        }
+    }
+
+    pub(crate) fn poll_unsaved_news(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        if matches!(self.news, News::Saved) {
+            return;
+        }
+        let is_connected =
+            cx.transport.best_node_in_reach() == Some(Destination::Ledger) && self.has_compared(node, cx);
+        if let News::Lost { connected_since } = &mut self.news {
+            *connected_since = if is_connected { connected_since.or(Some(cx.clock.now())) } else { None };
+            if !connected_since.is_some_and(|since| cx.clock.expired(Timer::LongestCheck, since)) {
+                return;
+            }
+            self.news = News::Unsaved;
+        }
+        self.remove_news_marker(node, cx);
+    }
+
+    /// It stays unless all the news is durable.
+    fn remove_news_marker(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        if !self.has_unsaved_news(node, cx) && self.keep_all(node, cx) {
+            cx.disk.remove(MARKER);
+            self.news = News::Saved;
+        }
+    }
+}
