@@ -45,6 +45,10 @@ const UPLINK_LEAD: u64 = 2 * STEP;
 const LARGEST: usize = 32 << 10;
 /// A checkpoint cannot be split, so a step may be this large if the session that it saves would cost more.
 const LARGEST_STEP: usize = 3 * LARGEST;
+/// A push that is larger than a paced one at the peak is part of a backlog. The next may take a second for each so many more bytes,
+/// since it shares its road with others. To take that for silence would start a session, which would fetch the same blocks.
+const USUAL_PUSH: usize = 12 << 10;
+const LEAST_RATE: usize = 1 << 10;
 /// While pushes come down a circuit, their source hears of one checkpoint in so many. Every relay pays for that news.
 const TOLD_EVERY: u64 = 6;
 /// After a push has failed, so many come with all their blocks.
@@ -83,7 +87,7 @@ pub struct Feed {
     shared_steps: SharedSteps,
     backlog_steps: BacklogSteps,
     left_behind: Vec<Peer>,
-    /// When a push last made a checkpoint count, and the silence after it that shows that they have stopped.
+    /// From when the next push is due, after one has made a checkpoint count, and the silence after it that shows that they have stopped.
     fed_at: Option<(Duration, Timer)>,
     /// The blocks below this came over a [`Timer::Gossiped`] ago. The next such mark follows, with its time.
     gossiped: u32,
@@ -98,6 +102,8 @@ struct Source {
     pace: SeenPace,
     /// The count of which it has last been told.
     told: u64,
+    /// Until when the next push may still be crossing the link, if the last was large.
+    crossing_until: Duration,
 }
 
 #[derive(Default)]
@@ -124,6 +130,17 @@ struct Link {
     closest: Option<(u64, Duration)>,
     /// While the ledger has more than a step's blocks for it: its count, and since when it has had that.
     draining: Option<(u64, Duration)>,
+    /// See [`Source::crossing_until`].
+    crossing_until: Duration,
+}
+
+impl Message {
+    /// How much longer than an ordinary push one of this size may take to arrive.
+    fn crossing_time(&self) -> Duration {
+        let (Self::Push(_, bytes) | Self::Delta(_, bytes)) = self else { return Duration::ZERO };
+        let seconds = bytes.len().saturating_sub(USUAL_PUSH) / LEAST_RATE;
+        Duration::from_secs(seconds as u64).min(Timer::LongestQueue.period())
+    }
 }
 
 impl Link {
@@ -182,6 +199,7 @@ impl Feed {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let counted = lattice.last_checkpoint().0;
         let source = self.source.as_mut().filter(|source| source.peer == peer);
+        let crossing = message.crossing_time();
         let (source, is_admitted) = match (message, source) {
             (Message::Subscribe(subscription), _) => return link.subscribe(subscription),
             (Message::Push(after, bytes), Some(source)) if after <= counted => {
@@ -203,7 +221,8 @@ impl Feed {
         if now_counted > counted {
             source.pace.note_push(counted, now_counted);
             let silence = if source.pace.is_paced() { Timer::PacedSilence } else { Timer::FeedSilence };
-            (link.failed_at, self.fed_at) = (None, Some((clock.now(), silence)));
+            source.crossing_until = source.crossing_until.max(clock.now() + crossing);
+            (link.failed_at, self.fed_at) = (None, Some((source.crossing_until, silence)));
         }
         if source.form() != form {
             self.out.push((peer, Message::Subscribe(Some((now_counted, source.form())))));
@@ -277,6 +296,11 @@ impl Feed {
             gossip.withhold_tip(peer, self.is_waiting(peer) || spared == Some(peer));
         }
         self.choose_source(clock, lattice.last_checkpoint().0, |peer| gossip.tip(peer).unwrap_or(0));
+        for (peer, message) in &self.out {
+            if let Some(link) = self.links.get_mut(peer).filter(|_| !message.crossing_time().is_zero()) {
+                link.crossing_until = link.crossing_until.max(clock.now() + message.crossing_time());
+            }
+        }
         std::mem::take(&mut self.out)
     }
 
@@ -304,7 +328,7 @@ impl Feed {
         }
         link.draining.take_if(|(count, _)| *count < theirs);
         let (_, since) = *link.draining.get_or_insert((theirs, clock.now()));
-        !clock.expired(Timer::UsualLag, since)
+        !clock.expired(Timer::UsualLag, since.max(link.crossing_until))
     }
 
     /// The peers that need a session, since one end has fallen too far behind for a push. One burst is enough for that.
@@ -404,7 +428,9 @@ impl Feed {
             return;
         }
         self.behind.take_if(|(count, _)| *count < counted);
-        let has_failed = clock.expired(Timer::FeedSilence, self.behind.get_or_insert((counted, clock.now())).1);
+        let (_, behind_since) = *self.behind.get_or_insert((counted, clock.now()));
+        let crossing_until = self.source.as_ref().map_or(Duration::ZERO, |source| source.crossing_until);
+        let has_failed = clock.expired(Timer::FeedSilence, behind_since.max(crossing_until));
         let current = self.source.as_ref().map(|source| source.peer);
         if let Some(link) = current.filter(|_| has_failed).and_then(|peer| self.links.get_mut(&peer)) {
             link.failed_at = Some(clock.now());
@@ -418,8 +444,13 @@ impl Feed {
         if has_failed || current.is_none_or(is_nearer) {
             self.out.extend(current.filter(|peer| *peer != best).map(|peer| (peer, Message::Subscribe(None))));
             self.source.take_if(|source| source.peer != best);
-            let source =
-                self.source.get_or_insert(Source { peer: best, full_pushes: 1, pace: SeenPace::default(), told: 0 });
+            let source = self.source.get_or_insert(Source {
+                peer: best,
+                full_pushes: 1,
+                pace: SeenPace::default(),
+                told: 0,
+                crossing_until: Duration::ZERO,
+            });
             self.out.push((best, Message::Subscribe(Some((counted, source.form())))));
             self.links.entry(best).and_modify(|link| link.was_source = true);
             self.behind = Some((counted, clock.now()));

@@ -248,10 +248,8 @@ impl FinalityWatch {
         }
         *is_overdue = since.is_some_and(|(since, counted_then)| {
             let mut latest = counted.saturating_sub(PASSING_CHECKPOINTS) + 1..=counted;
-            let is_ledger_slow = match link {
-                LinkKind::ToLedger => counted < counted_then + PASSING_CHECKPOINTS,
-                _ => latest.any(|number| lattice.anchored_by(number).len() >= LARGE_CHECKPOINT),
-            };
+            let is_ledger_slow = link == LinkKind::ToLedger && counted < counted_then + PASSING_CHECKPOINTS
+                || latest.any(|number| lattice.anchored_by(number).len() >= LARGE_CHECKPOINT);
             let waits = if is_ledger_slow { WAITS_FOR_SLOW_LEDGER } else { 1 };
             clock.reached(since + Timer::OverdueBlock.period() * waits)
         });
