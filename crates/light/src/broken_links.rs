@@ -30,6 +30,13 @@ struct Break {
     route_links: usize,
 }
 
+impl Break {
+    /// Stale routes take as much longer to die out as the devices are slow.
+    fn forgotten_at(&self, clock: &Clock) -> Duration {
+        clock.fallback_at(self.at, Timer::Relink.period())
+    }
+}
+
 impl PathLink {
     pub(crate) fn is_on(self, route: &Route) -> bool {
         route.path.windows(2).any(|ends| ends == self.0)
@@ -53,12 +60,12 @@ impl BrokenLinks {
         self.0.iter().map(|it| it.link).find(|link| link.is_on(route))
     }
 
-    pub fn forget_old(&mut self, now: Duration) {
-        self.0.retain(|it| now < it.at + Timer::Relink.period());
+    pub fn forget_old(&mut self, clock: &Clock) {
+        self.0.retain(|it| clock.now() < it.forgotten_at(clock));
     }
 
     /// When the next is forgotten.
-    pub fn next_expiry(&self) -> Option<Duration> {
-        Some(self.0.back()?.at + Timer::Relink.period())
+    pub fn next_expiry(&self, clock: &Clock) -> Option<Duration> {
+        Some(self.0.back()?.forgotten_at(clock))
     }
 }

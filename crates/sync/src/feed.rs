@@ -304,9 +304,14 @@ impl Feed {
         std::mem::take(&mut self.out)
     }
 
-    /// Whether steps are likely to bring this node and the peer level in some seconds. A session would fetch the same blocks.
+    /// Whether steps are likely to bring this node and the peer level in some seconds, or are bringing a backlog. A session would fetch the same blocks.
     pub fn is_levelling(&mut self, clock: &Clock, peer: Peer, theirs: Role, checkpoints_apart: u64) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return false };
+        let source = self.source.as_ref().filter(|source| source.peer == peer);
+        let crossing_until = link.crossing_until.max(source.map_or(Duration::ZERO, |source| source.crossing_until));
+        if peer.is_circuit() && link.left_at.is_none() && !clock.reached(crossing_until) {
+            return true;
+        }
         let is_uplink = [self.role, theirs].contains(&Role::Ledger);
         if !takes_steps(peer, is_uplink, checkpoints_apart) {
             link.closest = None;

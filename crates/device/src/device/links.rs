@@ -70,6 +70,7 @@ impl<D: Disk> Device<D> {
         self.cx.neighbours.remove(&peer);
         self.cx.closed_links.remove(&peer);
         self.tip_check.link_down(peer);
+        self.expediter.link_down(peer);
         self.dismissed.link_down(peer);
         self.node.standings.link_down(peer);
         self.node.notices.link_down(peer);

@@ -391,3 +391,38 @@ fn an_overloaded_relay_asks_again_after_a_lesser_answer() {
     overload_for(&mut mesh, payer + 1, 10, |_| true);
     assert!(has_lagged.get() && mesh.is_final(payer, &send));
 }
+
+/// Counts what a relay that is short of time sends of a waiting payment, while its two neighbours take turns to have the route.
+fn sent_while_routes_change(is_counted: fn(&Message) -> bool) -> usize {
+    let (mut mesh, relay, payer) = (Mesh::new("LGllll"), 4, 5);
+    mesh.chain(&[LEDGER, GATEWAY, 2, relay, 3, GATEWAY]);
+    mesh.join(relay, payer);
+    mesh.wait(60);
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    mesh.meddle(move |from, to, message| {
+        if from == relay && to != payer {
+            counter.set(counter.get() + usize::from(is_counted(&message)));
+            return Vec::new();
+        }
+        vec![message]
+    });
+    mesh[relay].note_overload();
+    mesh.pay(payer, GATEWAY, 5);
+    mesh.wait(4);
+    assert!(count.take() > 0, "the payment has not reached the relay");
+    for (gains, loses) in [(2, 3), (3, 2)].repeat(5) {
+        let route = mesh[gains].route().cloned();
+        mesh.say(gains, relay, Light::Route(route));
+        mesh.say(loses, relay, Light::Route(None));
+        mesh[relay].note_overload();
+        mesh.wait(1);
+    }
+    count.get()
+}
+
+#[test]
+fn a_relay_that_is_short_of_time_sends_nothing_again_while_its_route_keeps_changing() {
+    assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Expedited(_))), 0);
+    assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Light(Light::Query { .. }))), 0);
+}

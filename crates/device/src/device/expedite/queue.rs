@@ -14,9 +14,7 @@ pub(super) struct Queue {
     /// By the link on which they came, which is none for this device's own.
     waiting: BTreeMap<Option<Peer>, Backlog>,
     last_turn: Option<Peer>,
-    /// The link on which `sent` went. It may have been dead already, so they go again if the route soon changes.
-    next_hop: Option<Peer>,
-    sent: VecDeque<(Duration, Option<Peer>, Parcel)>,
+    sent: Vec<Sent>,
     budget: Meter<()>,
     /// One link's backlog is no more than could leave while anybody waits for it.
     most_bytes: usize,
@@ -26,6 +24,13 @@ pub(super) struct Queue {
 struct Backlog {
     parcels: VecDeque<Parcel>,
     bytes: usize,
+}
+
+struct Sent {
+    at: Duration,
+    from: Option<Peer>,
+    to: Peer,
+    parcel: Parcel,
 }
 
 struct Parcel {
@@ -39,8 +44,7 @@ impl Queue {
         Self {
             waiting: BTreeMap::new(),
             last_turn: None,
-            next_hop: None,
-            sent: VecDeque::new(),
+            sent: Vec::new(),
             budget: Meter::new(BURST_BYTES, Duration::from_secs(1) / bytes_a_second),
             most_bytes: BURST_BYTES as usize + bytes_a_second as usize * Timer::Hearsay.period().as_secs() as usize,
         }
@@ -58,16 +62,16 @@ impl Queue {
         }
     }
 
-    /// What may leave now.
+    /// What may leave now. A link may have been dead already, so what went on it goes again if the route soon changes.
+    ///
+    /// A device that is short of processor time waits until the link is down. Its route keeps changing, and each copy would
+    /// be copied in turn at the next device.
     pub fn poll(&mut self, clock: &Clock, next_hop: Option<Peer>) -> Vec<(Peer, Evidence)> {
         let now = clock.now();
         // A link that is dead times out, and another brings its route, within twice the time for the latter.
-        self.sent.retain(|(sent_at, ..)| now < *sent_at + 2 * Timer::Relink.period());
-        if next_hop != self.next_hop {
-            self.next_hop = next_hop;
-            for (_, from, parcel) in std::mem::take(&mut self.sent) {
-                self.push_parcel(from, parcel);
-            }
+        self.sent.retain(|sent| now < clock.fallback_at(sent.at, 2 * Timer::Relink.period()));
+        if !clock.was_short_of_time() {
+            self.send_again(|to| next_hop != Some(to));
         }
         let mut out = Vec::new();
         let Some(next_hop) = next_hop else { return out };
@@ -78,14 +82,20 @@ impl Queue {
             }
             let Some((from, parcel)) = self.take_turn() else { continue };
             // Two witnesses send the same head, and a route that has changed may lead back here.
-            let is_repeat = self.sent.iter().any(|(.., other)| other.evidence == parcel.evidence);
+            let is_repeat = self.sent.iter().any(|sent| sent.parcel.evidence == parcel.evidence);
             if !is_repeat && now < parcel.heard_at + Timer::Hearsay.period() {
                 self.budget.spend(now, (), parcel.bytes as u64);
                 out.push((next_hop, parcel.evidence.clone()));
-                self.sent.push_back((now, from, parcel));
+                self.sent.push(Sent { at: now, from, to: next_hop, parcel });
             }
         }
         out
+    }
+
+    fn send_again(&mut self, is_in_doubt: impl Fn(Peer) -> bool) {
+        for sent in Vec::from_iter(self.sent.extract_if(.., |sent| is_in_doubt(sent.to))) {
+            self.push_parcel(sent.from, sent.parcel);
+        }
     }
 
     fn take_turn(&mut self) -> Option<(Option<Peer>, Parcel)> {
@@ -98,5 +108,13 @@ impl Queue {
             self.waiting.insert(self.last_turn, backlog);
         }
         Some((self.last_turn, parcel))
+    }
+}
+
+impl super::Expediter {
+    /// What has lately gone on this link may not have arrived.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.heads.send_again(|to| to == peer);
+        self.chains.send_again(|to| to == peer);
     }
 }
