@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_device::{Lane, Message};
 use kestrel_lattice::{BlockId, Keyring};
 use kestrel_light::{Confirmation, Destination, Message as Light, Report, Way};
+use kestrel_sync::{feed, gossip};
 use kestrel_wallet::Check;
 
 use super::routes::claim_to_be_the_ledger;
@@ -425,4 +426,54 @@ fn sent_while_routes_change(is_counted: fn(&Message) -> bool) -> usize {
 fn a_relay_that_is_short_of_time_sends_nothing_again_while_its_route_keeps_changing() {
     assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Expedited(_))), 0);
     assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Light(Light::Query { .. }))), 0);
+}
+
+/// Each push is padded to the size of a backlog's, and takes the uplink ten seconds.
+#[test]
+fn a_gateway_does_not_take_the_time_of_a_large_push_for_silence() {
+    let (mut mesh, elsewhere) = (Mesh::new("LGG"), 2);
+    mesh.chain(&[GATEWAY, LEDGER, elsewhere]);
+    mesh.wait(20);
+    mesh.has_lanes = true;
+    mesh.limit_rate(LEDGER, GATEWAY, 3_000);
+    let subscriptions = Rc::new(Cell::new(0));
+    let counter = subscriptions.clone();
+    mesh.meddle(move |from, to, mut message| {
+        match &mut message {
+            Message::Feed(feed::Message::Delta(_, bytes)) if to == GATEWAY => bytes.resize(30_000, 0),
+            Message::Feed(feed::Message::Subscribe(_)) if from == GATEWAY => counter.set(counter.get() + 1),
+            Message::Gossip(gossip::Message::Checkpoints(_)) | Message::Session(_) if to == GATEWAY => {
+                return Vec::new();
+            }
+            _ => {}
+        }
+        vec![message]
+    });
+    let trade_for = |mesh: &mut Mesh, seconds| {
+        for _ in 0..seconds {
+            mesh.pay(elsewhere, 3, 1);
+            mesh.wait(1);
+        }
+    };
+    trade_for(&mut mesh, 15);
+    let (counted, _) = mesh[GATEWAY].lattice().last_checkpoint();
+    subscriptions.set(0);
+    trade_for(&mut mesh, 40);
+    assert!(mesh[GATEWAY].lattice().last_checkpoint().0 >= counted + 3, "the pushes have not been taken");
+    assert_eq!(subscriptions.get(), 0);
+}
+
+/// The gateway lags, and the answers to the queries that it passes on are stuck behind the checkpoints.
+#[test]
+fn a_gateway_keeps_its_route_while_the_ledgers_heartbeats_come() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, 2, 3]);
+    mesh.wait(60);
+    mesh.meddle(
+        |from, _, message| if from == LEDGER && message.lane() != Lane::Urgent { Vec::new() } else { vec![message] },
+    );
+    for _ in 0..5 {
+        mesh.pay(3, 2, 5);
+        mesh.throughout(30, |mesh| mesh.route(GATEWAY) == Some((Destination::Ledger, 1)));
+    }
 }

@@ -31,10 +31,10 @@ impl Catchment {
     }
 }
 
-#[test]
-fn a_catchment_recovers_after_being_starved_cut_off_and_restarted() {
+/// Returns how many of the payments that were ordered meanwhile are not final so long after the cores have come back.
+fn open_after_starving(seed: usize, seconds: usize) -> usize {
     let (villages, full_nodes, certified, rate, elsewhere) = (4, 10, 50, 60, 1);
-    let settings = Settings { villages, full_nodes, certified, rate, elsewhere, seconds: 0, idle_seconds: 0, seed: 1 };
+    let settings = Settings { villages, full_nodes, certified, rate, elsewhere, seconds: 0, idle_seconds: 0, seed };
     let mut catchment = Catchment::new(settings);
     catchment.trade(0, 60, |_, _| {});
     catchment.trade_on(ENOUGH_CORES, 30);
@@ -50,7 +50,19 @@ fn a_catchment_recovers_after_being_starved_cut_off_and_restarted() {
     let ordered = catchment.payments.len();
     assert!(catchment.open_among(ordered) > ordered / 3, "the catchment was never overloaded");
 
-    catchment.trade_on(ENOUGH_CORES, 150);
-    assert_eq!(catchment.open_among(ordered), 0, "of {ordered} payments, some are still not final");
+    catchment.trade_on(ENOUGH_CORES, seconds);
     catchment.mesh.assert_nobody_cheated();
+    catchment.open_among(ordered)
+}
+
+#[test]
+fn a_catchment_recovers_after_being_starved_cut_off_and_restarted() {
+    assert_eq!(open_after_starving(1, 150), 0, "some payments are still not final");
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "some payments are still not final")]
+fn a_starved_catchments_late_payments_are_final_within_a_minute() {
+    assert_eq!(open_after_starving(4, 60), 0, "some payments are still not final");
 }
