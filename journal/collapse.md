@@ -25,7 +25,7 @@ Seven point fixes together had not ended it. Running a light wallet's whole cloc
 | The standby thread takes over after 2 s, and not 150 ms, while its owner waits for cores. | `link/src/standby.rs` |
 | A relay asks once more after a lesser answer under overload. | `relay/flow.rs` |
 
-The fallbacks are a hedge's pause, a first offer, a repeated idle or lost query, the periodic visit to a certified node, calling an echo a lie, taking a silence of heartbeats for a cut,
+The fallbacks are a hedge's pause, a first offer, a repeated note, a repeated idle or lost query, the periodic visit to a certified node, calling an echo a lie, taking a silence of heartbeats for a cut,
 a rise of a distance, a full node's probes and its advertisement that it is cut off. None of them ends a check or a wait to sign, so a slow device accepts and signs no sooner.
 
 | Option | Why not |
@@ -48,10 +48,18 @@ A dump of every relay's queries showed them all waiting on the last link. A gate
 
 The relay's needless wake-ups had also been what let a waiting stall notice a pause. A test with a lying relay showed that, and a wallet with a pending check now wakes every 2 s for that purpose.
 
+## After a silence of the uplink
+That cure did not survive a patchy uplink. On full cores a withdrawal took longer to cross a link than a worse route was held down, so routes changed for minutes, 3,000 times a second.
+Each change sent every open query out again, and the last 20 s of expedited heads, at 10,000 messages a second each. Those heads were then sent again by the next device, and never died out.
+
+While it is short of time, a device now holds worse routes down and remembers broken links eight times as long. It moves no query until its next hop has stood for 8 s, and expedites again only when the link has gone down.
+In the same two silences, queries on the route then stayed under 1,000 a second, and the cores were free 30 s after the second.
+
 ## Tests
 `a_catchment_recovers_after_being_starved_cut_off_and_restarted` counts processor time on virtual time (`device/tests/rig/processors.rs`). Before the cure it stayed down on every seed that was tried.
-Also `a_relay_does_not_wake_for_each_query_that_waits_at_it`, `an_overloaded_relay_asks_again_after_a_lesser_answer` and the clock's two.
+Also `a_relay_does_not_wake_for_each_query_that_waits_at_it`, `an_overloaded_relay_asks_again_after_a_lesser_answer`, `a_relay_that_is_short_of_time_sends_nothing_again…` and the clock's two.
 The kernel's counters, the charge for a turn and the standby thread are covered only by [the runs on real processes](collapse-runs.md).
 
 ## Cost
 Nothing, on a device that has a core. One that is short of time gets round a liar or a cut up to eight times later, and floods a check only after about 15 minutes. The check is `unanswered` after 60 s, as before.
+After a cut it may take 16 s to find its kiosk, and as long to offer its blocks.

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::{BlockId, Keyring};
+use kestrel_lattice::{BlockId, Keyring, Ref, Run};
 use kestrel_light::{Confirmation, Destination, Message as Light, Report, Way};
+use kestrel_proof::Evidence;
 use kestrel_sync::{feed, gossip};
 use kestrel_wallet::Check;
 
@@ -393,25 +394,36 @@ fn an_overloaded_relay_asks_again_after_a_lesser_answer() {
     assert!(has_lagged.get() && mesh.is_final(payer, &send));
 }
 
-/// Counts what a relay that is short of time sends of a waiting payment, while its two neighbours take turns to have the route.
-fn sent_while_routes_change(is_counted: fn(&Message) -> bool) -> usize {
+/// Its two neighbours take turns to have the route, and answer nothing.
+#[test]
+fn a_relay_that_is_short_of_time_sends_nothing_again_while_its_route_keeps_changing() {
     let (mut mesh, relay, payer) = (Mesh::new("LGllll"), 4, 5);
     mesh.chain(&[LEDGER, GATEWAY, 2, relay, 3, GATEWAY]);
     mesh.join(relay, payer);
     mesh.wait(60);
-    let count = Rc::new(Cell::new(0));
-    let counter = count.clone();
+    let head = Evidence { runs: vec![Run::ending_at(&mesh.town.lattice, Ref(0), 0)], ..Evidence::default() };
+    let (heads, queries) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let (counted, asker, heads_sent, queries_sent) =
+        (head.clone(), mesh.address(payer), heads.clone(), queries.clone());
     mesh.meddle(move |from, to, message| {
-        if from == relay && to != payer {
-            counter.set(counter.get() + usize::from(is_counted(&message)));
-            return Vec::new();
+        if from != relay || to == payer {
+            return vec![message];
         }
-        vec![message]
+        match message {
+            Message::Expedited(evidence) if evidence == counted => heads_sent.update(|count| count + 1),
+            Message::Light(Light::Query { query, .. }) if query.question.asker == asker => {
+                queries_sent.update(|count| count + 1);
+            }
+            _ => {}
+        }
+        Vec::new()
     });
     mesh[relay].note_overload();
+    mesh.read_voucher(payer, mesh.address(GATEWAY));
     mesh.pay(payer, GATEWAY, 5);
+    mesh.say(payer, relay, Message::Expedited(head));
     mesh.wait(4);
-    assert!(count.take() > 0, "the payment has not reached the relay");
+    assert_eq!((heads.get(), queries.get()), (1, 1));
     for (gains, loses) in [(2, 3), (3, 2)].repeat(5) {
         let route = mesh[gains].route().cloned();
         mesh.say(gains, relay, Light::Route(route));
@@ -419,13 +431,7 @@ fn sent_while_routes_change(is_counted: fn(&Message) -> bool) -> usize {
         mesh[relay].note_overload();
         mesh.wait(1);
     }
-    count.get()
-}
-
-#[test]
-fn a_relay_that_is_short_of_time_sends_nothing_again_while_its_route_keeps_changing() {
-    assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Expedited(_))), 0);
-    assert_eq!(sent_while_routes_change(|message| matches!(message, Message::Light(Light::Query { .. }))), 0);
+    assert_eq!((heads.get(), queries.get()), (1, 1));
 }
 
 /// Each push is padded to the size of a backlog's, and takes the uplink ten seconds.
