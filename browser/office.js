@@ -242,6 +242,29 @@ export class Office {
     await click(page, /^Mint$/);
   }
 
+  /**
+   * Enrols a household at the agency's own desk, and returns its address.
+   * @param {string} name
+   * @param {Record<string, unknown>} household
+   * @returns {Promise<string>}
+   */
+  async enrol(name, household) {
+    this.rig.run(`key new --key ${name}.key`);
+    const applicant = { key: this.rig.run(`key public --key ${name}.key`), household: { members: 1, ...household } };
+    const { address, voucher } = await this.agency.call("enrolments", applicant);
+    this.vouchers = { ...this.vouchers, [name]: voucher };
+    return address;
+  }
+
+  /**
+   * Starts the phone of such a household beside the agency's node.
+   * @param {string} name
+   */
+  startPhone(name) {
+    this.rig.run(`key accept ${this.vouchers[name]} ${NETWORK} --key ${name}.key`);
+    return new Node(this.rig, `node ${NETWORK} --key ${name}.key --light`, name).start([this.agency]);
+  }
+
   /** Sends a notice by which the last day for cashing out was yesterday. */
   async endCashingOut() {
     const yesterday = new Date(Date.now() - 86_400_000).toISOString().slice(0, 10);

@@ -5,17 +5,10 @@ import { describe, test } from "node:test";
 import { Office, agree, click } from "./office.js";
 import { sees, until } from "./rig.js";
 
-/** Enrols a household at the agency's own desk, and returns its address. */
-async function enrol(office, key, household) {
-  office.rig.run(`key new --key ${key}.key`);
-  const applicant = { key: office.rig.run(`key public --key ${key}.key`), household: { members: 1, ...household } };
-  return (await office.agency.call("enrolments", applicant)).address;
-}
-
 /** A programme that has ended, with so many households that never collected 1.00. */
 async function ended(t, households) {
   const office = await new Office(t).install();
-  for (let number = 0; number < households; number++) await enrol(office, `absent${number}`, { name: `Absent ${number}`, id_number: `7000${number}` });
+  for (let number = 0; number < households; number++) await office.enrol(`absent${number}`, { name: `Absent ${number}`, id_number: `7000${number}` });
   await office.mint("1000", "Appeal");
   await sees(office.desk, ".mint .note", "Minted");
   await office.checkRound("June", "1", "0");
@@ -47,7 +40,7 @@ describe("taking grants back", { concurrency: 2 }, () => {
         return closed === 100 && (round === 1 || closings[0].state === "over-quota");
       });
     }
-    const [stolen, heir] = [await enrol(office, "stolen", { name: "Amal" }), await enrol(office, "heir", { name: "Badr" })];
+    const [stolen, heir] = [await office.enrol("stolen", { name: "Amal" }), await office.enrol("heir", { name: "Badr" })];
     await click(desk, "Close accounts");
     await desk.locator(".close input[name=account]").fill(stolen);
     await desk.locator(".close input[name=heir]").fill(heir);
@@ -60,7 +53,7 @@ describe("taking grants back", { concurrency: 2 }, () => {
 
   test("a replaced phone is left out, and the others are named", async (t) => {
     const office = await ended(t, 2);
-    await enrol(office, "new", { name: "Absent 0", id_number: "70000", lost_phone: true });
+    await office.enrol("new", { name: "Absent 0", id_number: "70000", lost_phone: true });
     await find(office.desk);
     await sees(office.desk, ".ending tr", "Absent 1");
     await sees(office.desk, ".ending button.main", /1\.00/);

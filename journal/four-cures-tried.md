@@ -20,6 +20,8 @@ Each was a change of one line in `heirs.rs`, and each made the expected failure 
 So this wrong answer can be traded, and not removed: the two records are the same bytes for a respelt name and for a second household with that ID number. The second trial would hold every respelt replacement after lost books.
 The present rule errs only if a closing has no answer, and its heir both reports a lost phone and gives the closed account's ID number.
 
+The second trial has [since been kept](what-the-officer-was-not-asked.md).
+
 ## A random test of lost disks
 [The first attempt](remaining-wrong-answers.md#a-random-test-of-lost-disks) failed by its own staging: one cheat made every sale, and the test signed checkpoints beside the rig's ledger. Now each sale has its own cheat, and only the ledger signs.
 On 24 seeds, a light or full stall serves losing sales, is sent rejected ones, pays, and restarts on her own, an old or an empty disk, also before she has heard of the loss. After each step:

@@ -249,6 +249,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [One function decides every send of the agency's](one-check-of-sends.md) |
 | | [Recalls wait for the last day of cashing out](recalls-wait-for-the-last-day.md) |
 | | [The agency and the ledger trusted their calendars](date-in-doubt.md) |
+| | [The books decided what an officer should have been asked](what-the-officer-was-not-asked.md) |
 | | [The agency checked at one time, and signed at another](judged-when-signed.md) |
 | | [An approved order ended with its tab](approved-orders.md) |
 | | [`--pay` went past warnings of tenfold amounts and repeated files](warnings-that-hold.md) |

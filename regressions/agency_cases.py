@@ -34,8 +34,9 @@ def known_at_agency(office, *names):
     need(lambda: office.get("agency", "status").get("provisional") == 0, "checkpoint at the agency")
 
 
-def close(office, account, heir):
+def close(office, account, heir, same_household=None):
     order = {"account": office.address(account), "heir": office.address(heir), "reported_lost": True}
+    order["same_household"] = same_household
     need(lambda: done(office, "POST closings", order).json()["state"] == "closed", "closing")
 
 
@@ -265,7 +266,7 @@ def grant_signed_again_after_a_fork_pays_a_lost_phone_and_its_heir(binary, trigg
             register(office, "new", id_number="42001234", lost_phone=True)
             known_at_agency(office, "new")
             carry_list(office)
-            close(office, "old", "new")
+            close(office, "old", "new", same_household=True)
         assert pay_register(office, "May food") == 5000
         office.start(holder, "--light", near="kiosk")
         need(lambda: final_money(office, holder) == 5000, "grant")

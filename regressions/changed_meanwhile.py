@@ -143,10 +143,21 @@ def newcomer_is_paid_ahead_for_after_the_last_selling_day(binary: Path, trigger:
         first, newcomer = office.people
         if trigger:
             assert office.grants(file_for([first]), "July", "--pay", "--due-on", day(30)).returncode == 0
-        done(office, "PUT notice", {"currency": "KES", "time_zone": "UTC", "last_selling_day": day(10)})
+        notice = {"currency": "KES", "time_zone": "UTC", "last_selling_day": day(10)}
+        done(office, "PUT notice", notice | {"even_if_paid_ahead": trigger})
         paying = office.grants(file_for(office.people), "July", "--pay", "--due-on", day(30))
         paid = grants_to(office, newcomer)
         return not paid, f"selling ends on {day(10)}, and the newcomer has {paid}: {paying.stderr}"
+
+
+@case
+def notice_ends_selling_before_a_round_falls_due(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A round is paid ahead for a day in thirty. A notice then ends selling: with the trigger in ten."""
+    with Valley(binary, 1) as office:
+        assert office.grants(file_for(office.people), "July", "--pay", "--due-on", day(30)).returncode == 0
+        notice = {"currency": "KES", "time_zone": "UTC", "last_selling_day": day(10 if trigger else 40)}
+        code = call(office, "PUT notice", notice).code()
+        return code == ("paid-ahead" if trigger else None), f"the notice gets {code}"
 
 
 @case

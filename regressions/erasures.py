@@ -131,7 +131,7 @@ def kiosk_on_old_books_keeps_an_erased_record(binary: Path, trigger: bool) -> tu
 def erasure_strands_a_stalls_cash(binary: Path, trigger: bool) -> tuple[bool, str]:
     """With the trigger a stall has handed money in. It is erased at each step until the bank has paid."""
     with Programme(binary) as office:
-        order = {"accounts": [register(office, "Zzyzx", bank="4471100")]}
+        order = {"accounts": [register(office, "Zzyzx", bank="4471100")], "even_if_money_left": True}
         carry_list(office)
         codes = []
         if trigger:

@@ -205,8 +205,13 @@ def running_round_ignores_a_change(binary: Path, trigger: bool) -> tuple[bool, s
         lines = begin_round(office, "programme=June", file_for(office.people + rows))
         if trigger:
             with ThreadPoolExecutor(len(households)) as pool:
-                list(pool.map(lambda key: CHANGES[key[1]](desk, households[key]), households))
-            assert not desk.paid(rows[0], "June"), "the round was too quick"
+                made = {key[1]: pool.submit(CHANGES[key[1]], desk, it) for key, it in households.items()}
+                # An erasure that waits for the round's end is a fault, and not a slow test.
+                erasure = made.pop("erased")
+                for change in made.values():
+                    change.result()
+                assert not desk.paid(rows[0], "June"), "the round was too quick"
+                erasure.result()
         end = last_line(lines)
         outcomes = {key: desk.paid(it.address, "June") > 0 for key, it in households.items()}
         faults = wrong("round", outcomes, tuple(CHANGES)[1:] if trigger else ())

@@ -89,7 +89,7 @@ def recall_takes_a_grant_that_is_not_due(binary: Path, trigger: bool) -> tuple[b
     with DatedProgramme(binary) as office:
         address = register(office, "amina")
         pay_june(office, ["amina"], is_ahead=trigger)
-        done(office, "PUT notice", last_days(-1))
+        done(office, "PUT notice", {**last_days(-1), "even_if_paid_ahead": True})
         found = [done(office, "POST recalls/check", {"before": 2**40}).json()["cents"]]
         recall = {"before": 2**40, "accounts": [address], "cents": 5000}
         office.set_calendar(90 * DAY, "agency")

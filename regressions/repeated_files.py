@@ -4,8 +4,12 @@
 import random
 from pathlib import Path
 
-from rigs.cases import case, main
+from changed_meanwhile import DatedValley
+from rigs.calendars import DAY
+from rigs.cases import CASES, case, main
 from rigs.rounds import Valley, file_for, signed_so_far
+
+CASES.clear()  # those of the file above
 
 
 @case
@@ -34,6 +38,17 @@ def file_that_is_mostly_paid_passes_its_sample(binary: Path, trigger: bool) -> t
             office.grants(passed[0], "Summer ration", "--pay")
         twice = part if signed_so_far(office) == 2000 + rows else 0
         return not passed, f"{len(passed)} of 20 files have no row held back, and {twice} households are paid twice"
+
+
+@case
+def old_round_is_paid_again_under_a_new_name(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A month after a round, its file is sorted and paid under another name. The control has one more row."""
+    with DatedValley(binary, 21) as office:
+        assert office.grants(file_for(office.people[:20]), "May food", "--pay").returncode == 0
+        office.set_calendar(30 * DAY, "agency", "ledger")
+        office.grants(file_for(sorted(office.people[: 20 if trigger else 21])), "Spring ration", "--pay")
+        paid = signed_so_far(office)
+        return paid == (20 if trigger else 41), f"{paid} grants are paid"
 
 
 if __name__ == "__main__":

@@ -65,7 +65,7 @@ def replacements_page_lacks_its_grants(binary: Path, trigger: bool) -> tuple[boo
         register(office, "new", id_number="1234" if trigger else "5678", lost_phone=trigger)
         carry_list(office)
         known_at_agency(office, "old", "new")
-        close(office, "old", "new")
+        close(office, "old", "new", same_household=trigger or None)
         listed = [it["programme"] for it in household(office, "new").get("earlier_grants", [])]
         return listed == ["May food"] * trigger, f"the heir's page lists {listed}"
 

@@ -75,7 +75,7 @@ def round_pays_a_phone_whose_replacement_is_enrolled(binary: Path, trigger: bool
         held = faults(office, file, "June")
         office.grants(file, "June", "--pay", "--skip-faults").check_returncode()
         first = paid_by(office, "June")
-        close(office, "old", "new")
+        close(office, "old", "new", same_household=trigger or None)
         office.grants(file, "June", "--pay", "--skip-faults").check_returncode()
         seen = (held, first, paid_by(office, "June"))
         right = ({2: "reported-lost"}, 4000, 9000) if trigger else ({}, 9000, 9000)

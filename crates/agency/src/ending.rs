@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Purpose, Ref};
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Purpose, Ref};
 use kestrel_wallet::names::{AgencyPayment, PaymentName, sure_balance};
 
 use crate::books::{Books, Error};
@@ -42,7 +42,7 @@ pub fn uncollected(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Acct, Uncolle
         (lattice.account(&lattice.network().agency_address()), BTreeMap::<_, Uncollected>::new());
     for at in lattice.unclaimed_sends().filter(|at| lattice.status(*at).is_final) {
         let fields = lattice.fields(at);
-        if let kestrel_lattice::LocalBody::Send { to, minute, .. } = fields.body
+        if let LocalBody::Send { to, minute, .. } = fields.body
             && Some(fields.account) == agency
             && lattice.height(to) > 0
         {
@@ -92,6 +92,18 @@ pub fn looks_unused(lattice: &Lattice<impl BlockStore>, address: &Address) -> bo
     lattice.height(account) == 1 && !lattice.has_void_voucher(account) && !is_kiosk(lattice, account)
 }
 
+/// The accounts that have sent the agency money which it has not claimed, or which is not final.
+pub fn handing_in(lattice: &Lattice<impl BlockStore>) -> BTreeSet<Address> {
+    let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return BTreeSet::new() };
+    let claims = lattice.unanchored(agency).iter().copied().chain(lattice.unsettled_receives(agency));
+    let mut sends = Vec::from_iter(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))));
+    sends.retain(|send| !lattice.status(*send).is_final);
+    let is_to_agency = |send: &Ref| matches!(lattice.fields(*send).body, LocalBody::Send { to, .. } if to == agency);
+    sends.extend(lattice.unclaimed_sends().filter(is_to_agency));
+    sends.retain(|send| !lattice.is_past_close(*send));
+    sends.into_iter().map(|send| lattice.address(lattice.fields(send).account)).collect()
+}
+
 /// Whether an account was opened as a kiosk's. This reads a block, so test it last.
 pub(crate) fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
     lattice.enrolment(account).is_some_and(|it| it.registrar.is_some_and(|registrar| registrar.key == it.key))
@@ -101,7 +113,7 @@ pub(crate) fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> boo
 pub fn closing_balances(lattice: &Lattice<impl BlockStore>, today: u32) -> Vec<ClosingBalance> {
     let [mut uncollected, mut not_due, mut on_its_way] = <[BTreeMap<Acct, u64>; 3]>::default();
     for at in lattice.unclaimed_sends() {
-        if let kestrel_lattice::LocalBody::Send { to, .. } = lattice.fields(at).body {
+        if let LocalBody::Send { to, .. } = lattice.fields(at).body {
             let sums = if lattice.status(at).is_final { &mut uncollected } else { &mut on_its_way };
             *sums.entry(to).or_default() += lattice.moved(at);
             if let Some(grant) = NotDue::of(lattice, at, today)

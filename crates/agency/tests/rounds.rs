@@ -94,7 +94,7 @@ impl Agency {
         };
         if self.looks_for_mistakes {
             round.median = Median::of(&file.grants);
-            let (mut search, record) = (RepeatSearch::new(&round, &file.grants), self.record());
+            let (mut search, record) = (RepeatSearch::new(&round, &file.grants, Default::default()), self.record());
             round.repeated = std::iter::repeat_with(|| search.step(&record, &round, 2)).flatten().next().unwrap();
         }
         let record = self.record();

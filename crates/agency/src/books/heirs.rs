@@ -2,14 +2,17 @@
 //!
 //! The officer who orders the closing says. With no answer they stay two records, and the register asks, unless both records name one person.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use kestrel_lattice::Address;
 use kestrel_lattice::debts::MOST_HEIRS;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::households::parse;
 use super::index::{self, Entry};
 use super::likeness::Likeness;
 use super::statuses::{Kind, Statuses};
-use super::{Books, Error, Result, Status};
+use super::{Books, Details, Error, Household, Result, Status};
 
 impl Books {
     /// Records an officer's answer. It counts once the account is closed to that heir, and a later answer replaces it.
@@ -36,6 +39,58 @@ impl Books {
             next += 1;
         }
         phones[1..].iter().map(|phone| phone.parse().map_err(|_| Error::Damaged)).collect()
+    }
+
+    /// The records of these accounts. A number or a bank account that one lacks, and that no correction has erased, is taken
+    /// from its household's earlier phones. `records` must have those too.
+    pub fn with_earlier_details(
+        &self,
+        accounts: &BTreeSet<Address>,
+        records: &BTreeMap<Address, Household>,
+    ) -> Result<BTreeMap<Address, Household>> {
+        let mut households = BTreeMap::new();
+        for account in accounts {
+            let Some(mut household) = records.get(account).cloned() else { continue };
+            let mut phone = household.address.clone();
+            let mut blanks = vec![("id_number", &mut household.details.id_number)];
+            blanks.extend([("phone", &mut household.details.phone), ("bank", &mut household.details.bank)]);
+            for _ in 0..MOST_HEIRS {
+                let Some(earlier) = self.replaced_record(&phone, records)? else { break };
+                let mut inherited = Vec::new();
+                for (column, value) in blanks {
+                    let corrected = format!("SELECT 1 FROM corrections WHERE address = ? AND {column} IS NOT NULL");
+                    if value.is_empty() && !self.db.prepare_cached(&corrected)?.exists([&phone])? {
+                        let Details { id_number, phone, bank, .. } = &earlier.details;
+                        value.clone_from(match column {
+                            "id_number" => id_number,
+                            "phone" => phone,
+                            _ => bank,
+                        });
+                        inherited.push((column, value));
+                    }
+                }
+                (blanks, phone) = (inherited, earlier.address.clone());
+            }
+            households.insert(*account, household);
+        }
+        Ok(households)
+    }
+
+    /// The record of the phone that this one has replaced in its own household.
+    fn replaced_record<'a>(
+        &self,
+        heir: &str,
+        records: &'a BTreeMap<Address, Household>,
+    ) -> Result<Option<&'a Household>> {
+        for old in index::closed_to(&self.db, heir)? {
+            if let Some(heir) = index::entry(&self.db, heir)?
+                && !heir.details.are_erased()
+                && are_one_household(&self.db, &old, &heir)?
+            {
+                return Ok(records.get(&parse(&old.address)?));
+            }
+        }
+        Ok(None)
     }
 
     /// The account that a household uses now, if it has replaced the phone of this one.
@@ -82,8 +137,7 @@ pub(super) fn are_one_household(db: &Connection, old: &Entry, heir: &Entry) -> R
         return Ok(is_same);
     }
     let [has_name, has_id_number, _] = Likeness::of(&heir.details).closeness(&Likeness::of(&old.details));
-    let is_one_person = has_id_number && (has_name || heir.details.lost_phone);
-    Ok(is_one_person && !are_told_apart(db, old, heir)?)
+    Ok(has_id_number && has_name && !are_told_apart(db, old, heir)?)
 }
 
 fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {

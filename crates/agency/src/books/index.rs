@@ -210,7 +210,7 @@ fn predecessor(db: &Connection, heir: &str) -> Result<Option<Entry>> {
 }
 
 /// The most senior first.
-fn closed_to(db: &Connection, heir: &str) -> Result<Vec<Entry>> {
+pub(super) fn closed_to(db: &Connection, heir: &str) -> Result<Vec<Entry>> {
     let mut query =
         db.prepare_cached(&format!("SELECT {COLUMNS} FROM closings JOIN households USING (address) WHERE heir = ?"))?;
     let mut closed = query.query_map([heir], Entry::read)?.collect::<rusqlite::Result<Vec<_>>>()?;

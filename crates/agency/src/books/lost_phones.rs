@@ -18,6 +18,9 @@ use super::likeness::Likeness;
 use super::statuses::Statuses;
 use super::{Books, Result, Status};
 
+const IS_CLOSING: &str =
+    "(target = '/v1/closings' OR target GLOB '/v1/closings[?]*') AND json_type(summary, '$.account') = 'text'";
+
 impl Books {
     /// The accounts whose closing waits for approval, and those that have a replacement. `recorded` are the chain's reports.
     pub fn lost_phones(&self, recorded: &[Report]) -> Result<LostPhones> {
@@ -36,7 +39,32 @@ impl Books {
         let still_open = BTreeSet::from_iter(open.iter().map(|report| (report.account, report.source)));
         let lapsed = Vec::from_iter(recorded.iter().filter(|it| !still_open.contains(&(it.account, it.source))));
         ended.extend(self.ended_by_a_person(&lapsed)?);
+        for report in lapsed {
+            if self.is_ended(&report.account.to_string(), &source_text(report), report)? {
+                ended.insert(*report);
+            }
+        }
         Ok(LostPhones { open, ended })
+    }
+
+    /// A person has declined this proposal. If it was to close an account, that also ends those of the chain's reports of that
+    /// phone which the books have no reason for, such as one from an earlier proposal that they have lost.
+    pub fn end_lost_reports(&self, proposal: u32, recorded: &[Report]) -> Result<()> {
+        let query = format!("SELECT summary ->> 'account' FROM proposals WHERE id = ? AND {IS_CLOSING}");
+        let open = self.lost_phones(recorded)?.open;
+        for account in self.list(&query, [proposal], |row| row.get::<_, String>(0))? {
+            for report in recorded.iter().filter(|report| account.trim().parse().ok() == Some(report.account)) {
+                if !open.iter().any(|it| (it.account, it.source) == (report.account, report.source)) {
+                    self.end_report(&report.account.to_string(), &source_text(report), u64::from(report.revision) + 1)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_ended(&self, old: &str, source: &str, report: &Report) -> Result<bool> {
+        let query = "SELECT 1 FROM ended_reports WHERE replacement = ? AND account IN (?, '') AND revision > ?";
+        Ok(self.db.prepare_cached(query)?.exists(params![source, old, report.revision])?)
     }
 
     /// Whether a household has enrolled a replacement for this account's phone.
@@ -47,12 +75,13 @@ impl Books {
 
     /// Each with whether it still waits.
     fn proposed_closings(&self) -> Result<Vec<(Report, bool)>> {
-        let query = "SELECT summary ->> 'account', id || ' ' || time,
-                         state = 'waiting' OR id IN (SELECT proposal FROM jobs WHERE state = 'running')
-                     FROM proposals WHERE (target = '/v1/closings' OR target GLOB '/v1/closings[?]*')
-                     AND json_type(summary, '$.account') = 'text'";
+        let query = format!(
+            "SELECT summary ->> 'account', id || ' ' || time,
+                 state = 'waiting' OR id IN (SELECT proposal FROM jobs WHERE state = 'running')
+             FROM proposals WHERE {IS_CLOSING}"
+        );
         let mut reports = Vec::new();
-        for (account, source, is_waiting) in self.list(query, [], |row| <(String, String, _)>::try_from(row))? {
+        for (account, source, is_waiting) in self.list(&query, [], |row| <(String, String, _)>::try_from(row))? {
             // A proposal is not checked until it is approved, so its address may be mistyped.
             if let Ok(account) = account.trim().parse() {
                 reports.push((Report::new(account, &source), is_waiting));
@@ -76,8 +105,7 @@ impl Books {
         for report in lapsed {
             let old = index::entry(&self.db, &report.account.to_string())?;
             let (Some(old), Some(new)) = (old, replacements.get(&report.source)) else { continue };
-            let query = "SELECT 1 FROM ended_reports WHERE replacement = ? AND account IN (?, '') AND revision > ?";
-            let is_ended = self.db.prepare_cached(query)?.exists(params![new, old.address, report.revision])?;
+            let is_ended = self.is_ended(&old.address, new, report)?;
             // A phone that is itself a replacement may have been lost in its turn.
             if is_ended || (!old.details.lost_phone && self.has_inherited_from_its_household(new)?) {
                 ended.push(**report);
@@ -178,6 +206,11 @@ impl Books {
         }
         Ok(replaced)
     }
+}
+
+/// What stands for a replacement's address in `ended_reports`, if the books know a report's source only by its hash.
+fn source_text(report: &Report) -> String {
+    u64::from_be_bytes(report.source).to_string()
 }
 
 fn names_one_person(likeness: &Likeness, other: &Entry) -> bool {

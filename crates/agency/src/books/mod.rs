@@ -108,7 +108,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/17-seen-reasons.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
-const INDEXED_SINCE: usize = 10;
+const INDEXED_SINCE: usize = 17;
 /// In bytes.
 const SMALLEST_PAGE: u64 = 512;
 /// A write waits this long for another to end. Reads never wait.

@@ -158,6 +158,15 @@ impl Books {
         self.list(&format!("SELECT {COLUMNS} FROM rounds ORDER BY id DESC LIMIT {MOST_LISTED}"), [], summary)
     }
 
+    /// The programmes that have had a file with so many rows, for so many cents.
+    pub fn programmes_with_round(&self, rows: usize, cents: u64) -> Result<BTreeSet<Series>> {
+        let query = "SELECT series FROM rounds WHERE row_count = ? AND cents = ?";
+        Ok(self
+            .list(query, params![rows, cents.min(i64::MAX as u64)], |row| row.get(0).map(Series))?
+            .into_iter()
+            .collect())
+    }
+
     /// One round, with its rows by line.
     pub fn round(&self, id: u32) -> Result<(RoundSummary, Vec<RoundRow>)> {
         ["rounds", "round_rows"].into_iter().try_for_each(|table| self.check_integrity(table))?;

@@ -221,7 +221,7 @@ impl Facts {
     fn decision(&self, succession: &Succession) -> Option<bool> {
         let mut outcome = None;
         for entry in &succession.accounts {
-            let Some(decision) = self.latest_decision(entry) else { continue };
+            let Some(decision) = self.decision_for_successor(entry, succession) else { continue };
             if decision.is_paid {
                 outcome = Some(true);
                 if decision.is_migrated || decision.twins.is_empty() || self.is_let_in(entry, succession) {
@@ -232,6 +232,15 @@ impl Facts {
             }
         }
         outcome
+    }
+
+    /// An erasure excludes its account, as its last decision. That does not bar a household which has come back with a new
+    /// phone, though an earlier exclusion does.
+    fn decision_for_successor(&self, entry: &Entry, succession: &Succession) -> Option<&Decision> {
+        if entry.details.are_erased() && !succession.latest().details.are_erased() {
+            return self.decisions.get(&entry.address)?.iter().rev().nth(1);
+        }
+        self.latest_decision(entry)
     }
 
     /// Whether a person has decided to pay an account in view of one of its own household's.

@@ -94,7 +94,7 @@ pub enum Fault {
     Stopped(Stop),
     /// Its payee has had this amount within a week from another programme or an earlier version, as most of the file's payees have.
     #[error(
-        "held back, since another programme or an earlier version has paid this account and most of the others the same amounts within the last week"
+        "held back, since another programme or an earlier version has paid this account and most of the others the same amounts, within the last week or from the same file"
     )]
     Repeat,
     /// Kiosks have sent its payee's household so many cents.

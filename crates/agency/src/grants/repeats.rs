@@ -1,7 +1,10 @@
 //! A file that has just been paid under other programmes' names, or by an earlier version, whose payments name no programme.
 //!
 //! It may as well be the next round of a weekly programme. Only a person can tell, so the rows that match are held back.
+//! So are those of a file that has as many rows and cents as an earlier round, however old, unless it is paid ahead for a day of its own.
 //! A round that is paid ahead counts as paid on its due date.
+
+use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
@@ -17,6 +20,8 @@ const RECENT_MINUTES: u32 = 7 * 24 * 60;
 pub struct Repeated {
     /// None stands for an earlier version.
     payers: Vec<Option<Series>>,
+    /// The programmes whose payments count at any age, once they are due.
+    equal: BTreeSet<Series>,
     minute: u32,
     due: Option<u32>,
 }
@@ -31,10 +36,11 @@ pub struct RepeatSearch {
 
 impl RepeatSearch {
     /// The rows that the register leaves out of every round do not count. Those that the round's programme has paid do,
-    /// so paying some of a file ends no hold on the others.
-    pub fn new(round: &Round, grants: &[Grant]) -> Self {
+    /// so paying some of a file ends no hold on the others. `equal` are the programmes that have had a file of the same size and sum.
+    pub fn new(round: &Round, grants: &[Grant], equal: BTreeSet<Series>) -> Self {
         let rows = grants.iter().filter(|row| !round.held_back.contains_key(&row.to));
-        let candidates = Repeated { payers: Vec::new(), minute: round.minute, due: round.due };
+        let equal = if round.due.is_some() { BTreeSet::new() } else { equal };
+        let candidates = Repeated { payers: Vec::new(), equal, minute: round.minute, due: round.due };
         Self { candidates, unread: rows.map(|row| (row.to, row.amount)).collect(), repeats: 0, others: 0 }
     }
 
@@ -66,7 +72,9 @@ impl Repeated {
         let mut others = record.totals();
         others.retain(|series, total| {
             let latest = total.last_minute.max(total.last_due);
-            series != own && Kind::Programme.includes(series) && self.is_recent(latest, None)
+            series != own
+                && Kind::Programme.includes(series)
+                && (self.equal.contains(series) || self.is_recent(latest, None))
         });
         self.payers = others.into_keys().map(Some).collect();
         if record.unnamed_count() > 0 {
@@ -90,6 +98,10 @@ impl Repeated {
         let is_alike = |paid: AgencyPayment| paid.amount == amount && self.is_recent(paid.minute, paid.due);
         accounts.iter().any(|account| {
             self.payers.iter().any(|payer| match payer {
+                Some(series) if self.equal.contains(series) => {
+                    let is_past = |paid: AgencyPayment| paid.amount == amount && paid.due <= Some(self.minute);
+                    record.payments(series, account).into_values().any(|paid| is_past(paid) || is_alike(paid))
+                }
                 Some(series) => record.payments(series, account).into_values().any(is_alike),
                 None => record.unnamed_payments(account).any(is_alike),
             })

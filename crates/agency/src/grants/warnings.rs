@@ -135,8 +135,8 @@ impl fmt::Display for Concern {
             Self::SharedAccount => write!(f, "several rows pay the same account"),
             Self::Repeat => write!(
                 f,
-                "another programme or an earlier version has paid most of these accounts the same amounts within the \
-                 last week"
+                "another programme or an earlier version has paid most of these accounts the same amounts, within the \
+                 last week or from the same file"
             ),
         }
     }

@@ -23,11 +23,14 @@ pub struct Args {
     /// Erase them without asking. This is needed where there is no terminal to ask on
     #[arg(long)]
     yes: bool,
+    /// Erase a bank account although its owner still holds money, whose cash-out must then be settled in some other way
+    #[arg(long)]
+    even_if_money_left: bool,
     #[command(flatten)]
     node: super::Node,
 }
 
-pub fn run(Args { accounts, yes, node }: &Args) -> Result<()> {
+pub fn run(Args { accounts, yes, even_if_money_left, node }: &Args) -> Result<()> {
     let api = node.api()?;
     if !accounts.is_empty() && !yes {
         for account in accounts {
@@ -40,7 +43,8 @@ pub fn run(Args { accounts, yes, node }: &Args) -> Result<()> {
     let progress = if accounts.is_empty() {
         api.get("erasures")?
     } else {
-        let order = json!({ "accounts": Vec::from_iter(accounts.iter().map(Address::to_string)) });
+        let accounts = Vec::from_iter(accounts.iter().map(Address::to_string));
+        let order = json!({ "accounts": accounts, "even_if_money_left": even_if_money_left });
         super::patiently(|| api.send(api.request(Method::POST, "erasures").timeout(LONGEST).json(&order)))?
     };
     println!("{} accounts are erased from the register.", progress["erased"]);

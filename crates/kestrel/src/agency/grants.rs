@@ -52,19 +52,20 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let (file, api) = (std::fs::read(&args.file).with_context(|| args.file.display().to_string())?, args.node.api()?);
+    let body = [args.confirm.join(",").replace('\n', " ").as_bytes(), b"\n", &file].concat();
     let flags = [
         ("skip_faults", args.skip_faults),
         ("even_if_doubtful", args.even_if_doubtful),
         ("even_if_repeated", args.even_if_repeated),
     ];
     let call = |path, shown: Option<&str>| {
-        let terms = [("programme", &args.programme), ("confirm", &args.confirm.join(","))];
+        let terms = [("programme", args.programme.as_str()), ("confirm", "in-body")];
         let mut request =
             api.request(Method::POST, path).query(&terms).query(&flags).query(&[("due_on", &args.due_on)]);
         if let Some(shown) = shown {
             request = request.header("Kestrel-Shown", shown);
         }
-        let answer = super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())));
+        let answer = super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(body.clone())));
         answer.map_err(|error| match api::code(&error) {
             Some("similar-name") => anyhow!(
                 "{error}. Choose a name from `kestrel programmes`, or first use `kestrel programmes --create NAME --even-if-similar`"

@@ -32,6 +32,9 @@ pub struct Args {
     /// Up to 400 characters for every phone's first screen
     #[arg(long)]
     text: Option<String>,
+    /// End selling although grants that are paid ahead fall due after that, and no stall will take them
+    #[arg(long, requires = "last_selling_day")]
+    even_if_paid_ahead: bool,
     /// The node's data folder
     #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
     data: PathBuf,
@@ -59,6 +62,7 @@ impl Args {
             ("first_limit", self.first_limit.map(Value::from)),
             ("last_selling_day", self.last_selling_day.as_ref().map(day)),
             ("last_cash_out_day", self.last_cash_out_day.as_ref().map(day)),
+            ("even_if_paid_ahead", if self.even_if_paid_ahead { Some(true.into()) } else { None }),
             ("text", self.text.clone().map(Value::from)),
         ];
         fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()

@@ -3,7 +3,7 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, t } from "../common/text.js";
+import { count, money, t } from "../common/text.js";
 import { describe, forgetNames } from "./names.js";
 import { attempt, card, person, table } from "./parts.js";
 
@@ -20,7 +20,11 @@ export function eraseCard(address, draw) {
     const [household] = await describe([address]);
     if (!confirm(t("erase-confirm", { household }))) return null;
     show(outcome, h("progress"));
-    const progress = await (await request("erasures", { body: { accounts: [address] } })).json();
+    const answer = await request("erasures", { body: { accounts: [address] } }).catch((error) => {
+      if (error.code !== "money-left" || !confirm(t("erase-money-left", { amount: money(error.number) }))) throw error;
+      return request("erasures", { body: { accounts: [address], even_if_money_left: true } });
+    });
+    const progress = await answer.json();
     forgetNames();
     await draw();
     return erasedNotes(progress);

@@ -15,7 +15,7 @@ const HELD_BACK = ["paid-before", "paid-before-upgrade", "paid-other-account", "
 
 /**
  * What is checked and then paid, whatever happens to the form or the file in between.
- * @typedef {{programme: string, body: Uint8Array, confirmed: number[], dueOn: string, isNew?: boolean}} Round
+ * @typedef {{programme: string, body: Uint8Array, confirmed: number[], dueOn: string, isCurrent: () => boolean, isNew?: boolean}} Round
  */
 
 export function grants(_, watch) {
@@ -35,7 +35,9 @@ function grantsForm(programme) {
   const fromRegister = h("fieldset.fields", { hidden: true }, field(t("each"), each), field(t("per-member"), perMember), field(t("only-place"), place));
   const outcome = h("div.stack", { role: "status" });
   const places = h("div.stack.places");
+  let edits = 0;
   const oninput = () => {
+    edits++;
     show(places);
     fromRegister.hidden = source.value === "file";
     fromFile.hidden = fromFile.disabled = !fromRegister.hidden;
@@ -43,17 +45,21 @@ function grantsForm(programme) {
   };
   const onsubmit = attempt(outcome, async () => {
     show(outcome, h("progress"));
+    const editsThen = edits;
+    const terms = { programme: programme.value, dueOn: dueOn.value, isCurrent: () => edits === editsThen };
     let body;
     if (source.value === "register") {
       const cents = [each, perMember].map((input) => toCents(input.value || "0"));
       if (cents.includes(null) || !cents.some(Boolean)) return note("bad", "warning", t("problem-bad-amount"));
-      show(places, await placeList(place.value));
+      const covered = await placeList(place.value);
+      if (!terms.isCurrent()) return null;
+      show(places, covered);
       body = await (await request(`export/grants.csv?${new URLSearchParams({ each: cents[0], per_member: cents[1], place: place.value })}`)).arrayBuffer();
     } else {
       // A browser does not read a file that has changed since it was chosen.
       body = await file.files[0].arrayBuffer().catch(() => null);
     }
-    if (body) return dryRun({ programme: programme.value, body: new Uint8Array(body), confirmed: [], dueOn: dueOn.value }, outcome);
+    if (body) return dryRun({ ...terms, body: new Uint8Array(body), confirmed: [] }, outcome);
     file.value = "";
     return note("care", "warning", t("file-changed"));
   });
@@ -71,6 +77,7 @@ async function dryRun(round, outcome) {
   if (round.dueOn) terms.set("due_on", round.dueOn);
   if (round.isNew) terms.set("even_if_repeated", "true");
   const plan = await (await request(`grants/check?${terms}`, { body })).json();
+  if (!round.isCurrent()) return null;
   const { due, paid, reserve, faults } = plan;
 
   const progress = h("div.stack");
@@ -85,6 +92,7 @@ async function dryRun(round, outcome) {
     return paid.grants ? note("good", "yes", t("nothing-due")) : note("care", "warning", t("nothing-due"));
   };
   return [
+    h("p.round", {}, t("round-of", { programme })),
     h("div.tiles", {}, tile("unclaimed", "due", count(due.grants), money(due.cents)), tile("settled", "paid-before", count(paid.grants), money(paid.cents)), tile("faults", "faults", count(faults.length), t("faults-means"))),
     summary(plan),
     plan.warnings.some(({ code }) => code === "repeat") && h("button", { onclick: attempt(outcome, () => dryRun({ ...round, isNew: true }, outcome)) }, t("new-round")),

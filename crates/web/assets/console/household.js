@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { calendarDay, money, t, when } from "../common/text.js";
-import { heirFields } from "./closings.js";
+import { closingNote, heirFields } from "./closings.js";
 import { detailFields, detailList } from "./details.js";
 import { eraseCard } from "./erasure.js";
 import { attempt, card, listed, nameOf, person, personLink, stage, table } from "./parts.js";
@@ -12,7 +12,7 @@ import { attempt, card, listed, nameOf, person, personLink, stage, table } from 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{programme: ?string, id: string, cents: number, time: number, due_on: ?string, state: string}} Grant */
 /** @typedef {{programme: string, time: number, line: number, cents: number, fault: string}} LeftOut */
-/** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], earlier_grants: Grant[], left_out: LeftOut[]}} Report */
+/** @typedef {{household: ?Household, account: string, balance: number, closing: ?string, heir: ?string, replaces: string[], grants: Grant[], earlier_grants: Grant[], left_out: LeftOut[]}} Report */
 
 /** @type {Record<string, string>} */
 const STAGES = { collected: "final", forwarded: "final", "given-back": "final", uncollected: "provisional", "not-due": "provisional", sent: "sending" };
@@ -56,12 +56,13 @@ export function household([address = ""], watch) {
  * @param {string} address
  * @param {Report} report
  */
-function summary(address, { household, account, balance, heir, replaces }) {
+function summary(address, { household, account, balance, closing, heir, replaces }) {
   return [
     household ? detailList(household) : [person(address), note("care", "unknown", t("not-in-register"))],
     household?.shared_account ? h("div.row", {}, t("shares-account"), personLink(household.shared_account)) : h("p.code.soft", {}, address),
     household && household.status !== "ok" && note("care", "warning", t(`status-${household.status}`)),
     account === "open" ? h("p", {}, t("account-balance", { amount: money(balance) })) : note("care", "warning", t(`account-${account}`)),
+    closing && closing !== "closed" && closingNote({ state: closing }),
     heir && h("div.row", {}, t("column-heir"), personLink(heir)),
     replaces.map((old) => h("div.row", {}, t("replaces"), personLink(old))),
   ];

@@ -91,7 +91,12 @@ function form(held, inBooks) {
     if (cents === null) return note("bad", "warning", t("problem-bad-amount"));
     if (!confirm(t("notice-confirm"))) return null;
     try {
-      const signed = await call("notice", { method: "PUT", body: { ...typed, first_limit: cents }, headers: { "Kestrel-Shown": shown } });
+      /** @param {boolean} evenIfPaidAhead */
+      const send = (evenIfPaidAhead) => call("notice", { method: "PUT", body: { ...typed, first_limit: cents, even_if_paid_ahead: evenIfPaidAhead }, headers: { "Kestrel-Shown": shown } });
+      const signed = await send(false).catch((error) => {
+        if (error.code !== "paid-ahead" || !confirm(t("notice-paid-ahead"))) throw error;
+        return send(true);
+      });
       before = valuesOf(signed.notice, inBooks);
     } catch (error) {
       if (/** @type {{code?: string}} */ (error).code === "notice-changed") return overtaken;

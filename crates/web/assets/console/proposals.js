@@ -19,6 +19,7 @@ import { attempt, card, personLink, save, state } from "./parts.js";
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
 const NAMED = ["erasures", "mints", "grants", "compensation", "closings", "recalls", "returns", "write-off", "overpayments", "contests", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "notice", "books"];
+const OPTIONAL_IN_NOTICE = ["first_limit", "last_selling_day", "last_cash_out_day", "text"];
 const AMOUNTS = ["amount", "first_limit", "cents", "budget"];
 
 /** @param {string} target */
@@ -157,7 +158,9 @@ function facts({ target, summary }) {
   // A correction has only what it changes, so there a blank is an erasure.
   const isCorrection = subjectOf(target) === "households";
   const given = all.filter(([key, value]) => ((isCorrection || key === "same_household") && value !== null) || (!["shown", "contest"].includes(key) && ![null, "", false, "false"].includes(value) && value.length !== 0));
-  return given.map(([key, value]) => [factName(key), factValue(key, value)]);
+  // A notice replaces the whole of the last one, so what it leaves out is removed.
+  const removed = subjectOf(target) === "notice" ? OPTIONAL_IN_NOTICE.filter((key) => given.every(([name]) => name !== key)) : [];
+  return [...given, ...removed.map((key) => [key])].map(([key, value]) => [factName(key), value === undefined ? h("b", {}, t("notice-has-none")) : factValue(key, value)]);
 }
 
 /** @param {string} key */

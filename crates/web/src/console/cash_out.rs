@@ -16,6 +16,7 @@ use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
 use kestrel_agency::cash_out::{BankFiles, Batch, CashBook, DoubtfulSum, Payout, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
+use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
@@ -39,6 +40,8 @@ pub(super) struct Cash {
     /// Each has the stalls that were approved, since older books may be restored before its file is taken.
     originals: Mutex<BTreeMap<u32, Vec<Household>>>,
     filing: tokio::sync::Mutex<()>,
+    /// Held from the check of a batch until it is signed.
+    retiring: tokio::sync::Mutex<()>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -222,6 +225,8 @@ pub(super) async fn retire(
         }
         return list(State(console)).await;
     }
+    let cash = console.cash.clone();
+    let _retiring = cash.retiring.lock().await;
     let owed = console.owed_now().await?;
     let (batch, redemptions) = match job.mandate()? {
         Some(mandate) => owed.rest_of(wanted, &mandate)?,
@@ -455,7 +460,9 @@ impl Console {
 
     /// The accounts that have handed in money which is in no batch yet, and the tags of the batches that the bank has yet to pay.
     pub(super) async fn cash_due(&self) -> Result<(BTreeSet<Address>, BTreeSet<u32>), Problem> {
-        let owed = self.owed_now().await?.redemptions.iter().map(|redemption| redemption.send.account).collect();
+        // In this order, a payment that becomes final meanwhile is in one of the two.
+        let mut owed = self.handle.with(|device| kestrel_agency::ending::handing_in(device.lattice())).await?;
+        owed.extend(self.owed_now().await?.redemptions.iter().map(|redemption| redemption.send.account));
         let paid = self.office.books(|books, _| books.paid_batches()).await?;
         let unpaid = self.with_cash(move |_, book| {
             book.batches()
@@ -497,10 +504,16 @@ impl Console {
     ) -> Result<BTreeMap<Address, Household>, Problem> {
         self.record_closings().await?;
         let enrolments = self.handle.with(move |device| {
-            BTreeMap::from_iter(stalls.into_iter().map(|it| (it, kiosk_of(device.lattice(), &it))))
+            let (lattice, mut accounts) = (device.lattice(), stalls.clone());
+            let debts = Debts::new(lattice);
+            let earlier = stalls.iter().filter_map(|it| lattice.account(it)).flat_map(|it| debts.predecessors(it));
+            accounts.extend(earlier.map(|account| lattice.address(account)));
+            (stalls, BTreeMap::from_iter(accounts.into_iter().map(|it| (it, kiosk_of(lattice, &it)))))
         });
-        let (enrolments, agency) = (enrolments.await?, self.agency);
-        self.office.books(move |books, _| books.stalls(&enrolments, agency)).await
+        let ((stalls, enrolments), agency) = (enrolments.await?, self.agency);
+        self.office
+            .books(move |books, _| books.with_earlier_details(&stalls, &books.stalls(&enrolments, agency)?))
+            .await
     }
 
     async fn final_batch(&self, number: u32) -> Result<(Batch, BTreeMap<Address, Payout>), Problem> {

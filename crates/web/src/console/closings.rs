@@ -77,6 +77,7 @@ pub(super) async fn close(
 ) -> Result<Json<Closing>, Problem> {
     console.require_agency()?;
     let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
+    job.report_account(account);
     // Damaged books must not keep a stolen phone open. Sound ones must not take this closing for one from before an upgrade.
     _ = console.record_closings().await;
     // An approved order is given once, since a second approval may have corrected its heir before a restart.
@@ -205,6 +206,14 @@ impl Closing {
         let lattice = device.lattice();
         let forwarded = lattice.account(&account).map_or(0, |account| lattice.forwarded(account));
         Self { account: account.to_string(), heir: heir.to_string(), state: state.name(), forwarded }
+    }
+}
+
+/// A job that has ordered a closing is done, but the account may still be open. So its progress gets the order's present state.
+pub(super) fn add_state(device: &Device<Folder>, progress: &mut serde_json::Value) {
+    let account = progress["account"].as_str().and_then(|account| account.parse().ok());
+    if let Some((_, state)) = account.and_then(|account| device.closing(&account)) {
+        progress["closing"] = state.name().into();
     }
 }
 

@@ -22,6 +22,9 @@ const WIPE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 pub(super) struct ErasureRequest {
     /// An address of each household, 200 at most. Its earlier and later phones are erased with it.
     accounts: Vec<String>,
+    /// Erase a bank account although its owner still holds money, whose cash-out must then be settled in some other way.
+    #[serde(default)]
+    even_if_money_left: bool,
 }
 
 /// How far the erasures have got
@@ -55,6 +58,9 @@ pub(super) async fn erase(
     let households = request.accounts.iter().map(|text| text.trim().parse()).collect::<Result<Vec<Address>, _>>()?;
     let (owed, unpaid_batches) = console.cash_due().await?;
     console.record_closings().await?;
+    if !request.even_if_money_left && !households.iter().any(|it| owed.contains(it)) {
+        refuse_if_money_left(&console, households.clone()).await?;
+    }
     let erased = console.office.books(move |books, _| {
         let accounts = books.accounts_to_erase(&households)?;
         if !accounts.is_disjoint(&owed) {
@@ -70,6 +76,32 @@ pub(super) async fn erase(
     console.kiosk_watch.fetch_now();
     console.office.wipe().await;
     progress(State(console)).await
+}
+
+/// Asks whoever prepares an erasure about money that is left. Any other fault is for its approval to find.
+pub(super) async fn check(console: &Console, body: &[u8]) -> Result<(), Problem> {
+    let Ok(ErasureRequest { accounts, even_if_money_left: false }) = serde_json::from_slice(body) else {
+        return Ok(());
+    };
+    refuse_if_money_left(console, accounts.iter().filter_map(|text| text.trim().parse().ok()).collect()).await
+}
+
+/// A stall that is erased has no bank account for the money that she still holds.
+async fn refuse_if_money_left(console: &Console, households: Vec<Address>) -> Result<(), Problem> {
+    let accounts = console.office.books(move |books, _| books.accounts_to_erase(&households)).await.unwrap_or_default();
+    let mut stalls = console.checked_households(accounts).await?;
+    stalls.retain(|_, stall| stall.can_cash_out());
+    let cents = console.handle.with(move |device| {
+        let lattice = device.lattice();
+        stalls.keys().filter_map(|stall| lattice.account(stall)).map(|stall| lattice.balance(stall)).sum::<u64>()
+    });
+    match cents.await? {
+        0 => Ok(()),
+        cents => {
+            let why = "that account still holds money, and could not cash it out with its bank account erased";
+            Err(refuse(why, "money-left").number(cents))
+        }
+    }
 }
 
 impl Office {

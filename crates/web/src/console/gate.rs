@@ -153,11 +153,11 @@ async fn propose(console: &Arc<Console>, who: Member, call: Call, request: Reque
     if call.target == "/v1/mints" {
         super::mint::check_name(console, &body).await?;
     }
-    if uri.path() == "/v1/notice" {
-        super::notice::check(console, &body).await?;
-    }
-    if uri.path() == "/v1/closings" {
-        super::closings::check(console, &body).await?;
+    match uri.path() {
+        "/v1/notice" => super::notice::check(console, &body).await?,
+        "/v1/closings" => super::closings::check(console, &body).await?,
+        "/v1/erasures" => super::erasures::check(console, &body).await?,
+        _ => {}
     }
     let summary = if is_file { None } else { Some(summary(&body)?) };
     let seen = if is_file { grants::seen_reasons(console, &uri, &headers, &body).await? } else { None };

@@ -33,7 +33,8 @@ pub(super) struct Terms {
     /// Pay the sound rows even if others have faults or are held back.
     #[serde(default)]
     skip_faults: bool,
-    /// The lines to pay even if they would be held back, as in `5,9-12`.
+    /// The lines to pay even if they would be held back, as in `5,9-12`. A list of thousands does not fit an address, so with
+    /// `in-body` it is on a line of its own before the file.
     #[serde(default)]
     pub confirm: String,
     /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for.
@@ -45,6 +46,17 @@ pub(super) struct Terms {
     /// Pay ahead: wallets leave these grants unclaimed until this day, such as `2027-06-01`, begins in the time zone of the agency's
     /// notice, or else in UTC. Without it, a programme whose day has not come keeps that day.
     pub due_on: Option<String>,
+}
+
+impl Terms {
+    /// These with their list of confirmed lines, and the file.
+    fn with_body(mut self, mut body: Bytes) -> (Self, Bytes) {
+        if self.confirm == "in-body" {
+            let end = body.iter().position(|byte| *byte == b'\n').map_or(body.len(), |at| at + 1);
+            self.confirm = String::from_utf8_lossy(&body.split_to(end)).trim().to_owned();
+        }
+        (self, body)
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -161,6 +173,7 @@ pub(super) async fn check(
     proposed: Option<Extension<Proposed>>,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
+    let (terms, file) = terms.with_body(file);
     let plan = Plan::of(&console, &terms, agreed_in(&console, proposed).await?, file).await?;
     let mut due = Vec::from_iter(plan.due_amounts());
     due.sort_unstable();
@@ -209,6 +222,7 @@ pub(super) async fn pay(
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
+    let (terms, file) = terms.with_body(file);
     console.office.books(|books, _| books.check_register()).await?;
     let paying = console.paying.clone().lock_owned().await;
     let (mandate, plan, held) = match job.mandate::<Mandate>()? {
@@ -248,7 +262,8 @@ pub(super) async fn seen_reasons(
     if terms.confirm.is_empty() {
         return Ok(None);
     }
-    let plan = Plan::of(console, &terms, Agreed::default(), file.clone()).await?;
+    let (terms, file) = terms.with_body(file.clone());
+    let plan = Plan::of(console, &terms, Agreed::default(), file).await?;
     shown::check(headers, &plan.digest())?;
     Ok(Some(SeenReasons::of(&plan.overridden)))
 }

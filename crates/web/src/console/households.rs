@@ -47,6 +47,8 @@ pub(super) struct HouseholdReport {
     balance: u64,
     /// If it is closed.
     heir: Option<String>,
+    /// The state of an order to close it, as in `GET /v1/closings`.
+    closing: Option<&'static str>,
     /// The closed accounts whose heir it is.
     replaces: Vec<String>,
     /// The latest first.
@@ -172,6 +174,7 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
     let (mut left_out, catalogue, earlier_phones) = in_books.await?;
     let report = console.handle.with(move |device| {
         let zone = super::days::time_zone(device);
+        let closing = device.closing(&address).map(|(_, state)| state.name());
         let record = record(device)?;
         let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));
         let (account, text) = (lattice.enrolled(&address), |account| lattice.address(account).to_string());
@@ -188,6 +191,7 @@ async fn report(console: &Console, address: Address) -> Result<HouseholdReport, 
         };
         Ok::<_, Problem>(HouseholdReport {
             household,
+            closing,
             account: match account {
                 None => "unknown",
                 Some(account) if lattice.heir(account).is_some() => "closed",

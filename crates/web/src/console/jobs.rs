@@ -108,6 +108,13 @@ impl Job {
         self.running.as_ref().is_some_and(|running| running.is_repeat.load(Ordering::Relaxed))
     }
 
+    /// For an order to close an account.
+    pub fn report_account(&self, account: kestrel_lattice::Address) {
+        if let Some(running) = &self.running {
+            running.progress.send_replace(json!({"account": account.to_string()}));
+        }
+    }
+
     /// For a call that does not answer with lines of progress.
     pub fn report(&self, due: usize, signed: usize, held: usize, unsaved: usize) {
         if let Some(running) = &self.running {

@@ -36,6 +36,9 @@ pub(super) struct NewNotice {
     /// Up to 400 characters.
     #[serde(default)]
     text: String,
+    /// End selling although grants that are paid ahead fall due after that, and no stall will take them.
+    #[serde(default)]
+    even_if_paid_ahead: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,6 +93,7 @@ pub(super) async fn sign(
     let (serial, terms) = match job.mandate()? {
         Some(mandate) => mandate,
         None => {
+            console.handle.with(|device| device.next_notice_serial(0)).await??;
             let (terms, headers) = (new.terms(&console).await?, headers.clone());
             console.handle.with(move |device| require_unchanged(device, &headers)).await??;
             let mandate = (console.handle.with(|device| device.next_notice_serial(now())).await??, terms);
@@ -129,6 +133,18 @@ fn require_unchanged(device: &Device<Folder>, headers: &HeaderMap) -> Result<(),
     shown::check(headers, &digest(device)).map_err(|_| refuse(why, "notice-changed"))
 }
 
+/// A node that is behind still takes proposals, and the approval waits for it, and checks again.
+fn refuse_if_paid_ahead(device: &mut Device<Folder>, last: LastDay, now: u32) -> Result<(), Problem> {
+    let totals = device.agency_record().map(|record| record.totals()).unwrap_or_default();
+    match totals.values().filter_map(|total| total.last_due).max() {
+        Some(due) if due >= last.ends && due > now => {
+            let day = kestrel_agency::paid_ahead::day_of(due, &days::time_zone(device));
+            Err(refuse(format!("grants are paid ahead for {day}, and no stall would take them"), "paid-ahead"))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl HeldNotice {
     fn of(device: &Device<Folder>) -> Self {
         Self { notice: Notice::of(device), peers: device.neighbours_with_notice(), shown: digest(device) }
@@ -143,6 +159,12 @@ impl NewNotice {
         let in_books = console.office.books(|books, _| books.currency()).await?;
         if !in_books.is_empty() && in_books != terms.currency {
             return Err(refuse(format!("the books are in {in_books}, and nothing is converted"), "other-currency"));
+        }
+        if let Some(last) = terms.last_selling_day
+            && present.is_none_or(|present| present.last_selling_day != Some(last))
+            && !self.even_if_paid_ahead
+        {
+            console.handle.with(move |device| refuse_if_paid_ahead(device, last, minute)).await??;
         }
         Ok(terms)
     }

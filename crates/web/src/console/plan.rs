@@ -98,7 +98,7 @@ impl Plan {
         round.has_lost_records = has_lost_records;
         round.due = due_on.as_ref().map(|(minute, _)| *minute);
         round.seen_reasons = agreed.seen_reasons;
-        judge.look_for_mistakes(console, terms.even_if_repeated).await?;
+        judge.look_for_mistakes(console, faults.len(), terms.even_if_repeated).await?;
         let mut plan = Self {
             programme: None,
             is_new_programme: false,
@@ -277,11 +277,20 @@ impl Judge {
         Ok(Self { round: Arc::new(round), grants })
     }
 
-    /// Has it hold back unusual amounts too, and the rows that repeat another programme's. It must have the whole file.
-    async fn look_for_mistakes(&mut self, console: &Console, even_if_repeated: bool) -> Result<(), Problem> {
+    /// Has it hold back unusual amounts too, and the rows that repeat another programme's. It must have the whole file,
+    /// apart from so many `unread` rows.
+    async fn look_for_mistakes(
+        &mut self,
+        console: &Console,
+        unread: usize,
+        even_if_repeated: bool,
+    ) -> Result<(), Problem> {
         Arc::make_mut(&mut self.round).median = Median::of(&self.grants);
         if !even_if_repeated {
-            let (mut search, mut found) = (RepeatSearch::new(&self.round, &self.grants), None);
+            let rows = self.grants.len() + unread;
+            let cents = self.grants.iter().map(|grant| grant.amount.cents()).fold(0, u64::saturating_add);
+            let equal = console.office.books(move |books, _| books.programmes_with_round(rows, cents)).await?;
+            let (mut search, mut found) = (RepeatSearch::new(&self.round, &self.grants, equal), None);
             while found.is_none() {
                 let round = self.round.clone();
                 let turn = console

@@ -163,7 +163,12 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Sta
         })
     };
     let staff = console.office.books(staff).await?;
-    Ok(Json(Staff { approved: console.jobs.with_progress(staff.approved), ..staff }))
+    let mut approved = console.jobs.with_progress(staff.approved);
+    let approved = console.handle.with(move |device| {
+        approved.iter_mut().for_each(|job| super::closings::add_state(device, &mut job.progress));
+        approved
+    });
+    Ok(Json(Staff { approved: approved.await?, ..staff }))
 }
 
 /// Add people, or change their roles or passwords
@@ -212,7 +217,12 @@ pub(super) async fn decline(
     let Some(Extension(who)) = who.filter(|who| who.role >= Role::Officer) else {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an officer or an approver declines").code("viewer"));
     };
-    console.office.books(move |books, _| books.decline(&who, id, now())).await?;
+    let recorded = console.handle.with(|device| device.recorded_lost_phones()).await?;
+    let declined = console.office.books(move |books, _| {
+        books.decline(&who, id, now())?;
+        books.end_lost_reports(id, &recorded)
+    });
+    declined.await?;
     // It may have been a closing.
     console.share_changed_register().await;
     list(State(console)).await
