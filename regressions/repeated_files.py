@@ -8,6 +8,7 @@ from changed_meanwhile import DatedValley
 from rigs.calendars import DAY
 from rigs.cases import CASES, case, main
 from rigs.rounds import Valley, file_for, signed_so_far
+from rigs.waiting import poll
 
 CASES.clear()  # those of the file above
 
@@ -46,9 +47,12 @@ def old_round_is_paid_again_under_a_new_name(binary: Path, trigger: bool) -> tup
     with DatedValley(binary, 21) as office:
         assert office.grants(file_for(office.people[:20]), "May food", "--pay").returncode == 0
         office.set_calendar(30 * DAY, "agency", "ledger")
-        office.grants(file_for(sorted(office.people[: 20 if trigger else 21])), "Spring ration", "--pay")
+        file = file_for(sorted(office.people[: 20 if trigger else 21]))
+        # The agency's date is in doubt until it hears that the ledger's has moved too.
+        said = poll(lambda: office.grants(file, "Spring ration", "--pay").stderr, lambda it: "calendar" not in it, 90)
+        assert "calendar" not in said, said
         paid = signed_so_far(office)
-        return paid == (20 if trigger else 41), f"{paid} grants are paid"
+        return paid == (20 if trigger else 41), f"{paid} grants are paid. {said[:80]}"
 
 
 if __name__ == "__main__":
