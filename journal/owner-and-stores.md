@@ -17,6 +17,7 @@ This was seen once and not traced. It happened to every claimed sale that was pr
 That answer also hid the payment's real check, so a failed one was not handed to the lattice when she went back.
 
 **Fix.** For a payment that this disk claimed as new, `Owner::trace` asks the store for the rest of its check (`View::trace_as_new`). A sale that the lattice has not shown as final is no earlier sale.
+The first version did that for grants too, and the deterministic simulation refused it: the wallet log copies another disk's receive of a grant with no mark, so that doubt ended with no evidence.
 
 **Test.** `a_sale_that_is_open_when_the_stand_in_begins_is_neither_risky_nor_an_earlier_one`.
 

@@ -350,7 +350,11 @@ impl<'a> Page<'a> {
     }
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
-        let trace = self.owner.trace(&*self.view, send);
+        let mut trace = self.owner.trace(&*self.view, send);
+        // A final grant that her wallet log has is safe, whichever disk has claimed it.
+        if trace.check == Check::MaybeClaimed && state.stage() == Stage::Final && self.owner.has_claimed_as_new(send) {
+            trace.check = Check::Passed;
+        }
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;

@@ -16,8 +16,9 @@ impl Owner {
 
     /// All that she knows for and against a payment to her.
     pub fn trace(&self, view: &dyn View, send: &BlockId) -> Trace {
-        // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better.
-        if self.has_claimed_as_new(send) {
+        // A new store takes each receive that it has not seen her sign for another disk's. Her wallet log knows better,
+        // but only of sales: it copies another disk's receive of a grant with no mark.
+        if self.is_sale(view, send) && self.has_claimed_as_new(send) {
             return self.claims.weigh(view, send, view.trace_as_new(send));
         }
         let mut trace = self.claims.weigh(view, send, view.trace(send));

@@ -41,7 +41,7 @@ impl Owner {
     }
 
     /// Whether this disk has claimed a send, and nothing then suggested that another had.
-    pub(super) fn has_claimed_as_new(&self, send: &BlockId) -> bool {
+    pub(crate) fn has_claimed_as_new(&self, send: &BlockId) -> bool {
         self.own_claims.rank(send).is_some() && !self.claims.doubts.is_maybe_claimed(send)
     }
 
@@ -57,9 +57,13 @@ impl Owner {
             && view.trace(send).check == Check::MaybeClaimed
     }
 
-    /// Whether a send that she has a receive of may have been served on another disk. A grant or her own send buys nothing.
+    /// A grant or her own send buys nothing.
+    pub(super) fn is_sale(&self, view: &dyn View, send: &BlockId) -> bool {
+        send.account != self.address && send.account != view.network().agency_address()
+    }
+
+    /// Whether a send that she has a receive of may have been served on another disk.
     pub(super) fn may_be_served_elsewhere(&self, view: &dyn View, send: &BlockId) -> bool {
-        let is_sale = send.account != self.address && send.account != view.network().agency_address();
-        is_sale && self.own_claims.rank(send).is_none()
+        self.is_sale(view, send) && self.own_claims.rank(send).is_none()
     }
 }
