@@ -52,9 +52,8 @@ impl Owner {
 
     /// Whether she had claimed and settled a sale before her present store listed it.
     pub(crate) fn is_earlier_sale(&self, view: &dyn View, send: &BlockId) -> bool {
-        self.has_claimed_as_new(send)
-            && !self.own_claims.unsettled.contains(send)
-            && view.trace(send).check == Check::MaybeClaimed
+        let is_open_sale = self.is_sale(view, send) && self.own_claims.unsettled.contains(send);
+        self.has_claimed_as_new(send) && !is_open_sale && view.trace(send).check == Check::MaybeClaimed
     }
 
     /// A grant or her own send buys nothing.
