@@ -1,4 +1,4 @@
-//! A peer's large backlog, and which of its accounts this node still lacks blocks of.
+//! A peer's backlog, and which of its accounts this node still lacks blocks of.
 //!
 //! A reconciliation shows which accounts the backlog touches. The peer then names each one's head. An account stays in dispute
 //! until that head is held, whoever brings it. See `journal/named-heads.md`.
@@ -177,7 +177,9 @@ impl Backlog {
     /// Whether this later comparison is with somebody who holds the backlog.
     pub fn is_superseded_by(&self, lattice: &Lattice<impl BlockStore>, later: &Comparison) -> bool {
         match self.holder {
-            Holder::Peer(address, blocks) => later.peer == address && later.peer_blocks >= blocks,
+            Holder::Peer(address, blocks) => {
+                later.peer == address && later.peer_blocks >= blocks && !self.has_head_outside(lattice, later)
+            }
             Holder::Unknown { mark, together } => {
                 // Between them the two ends must have a block of every touched account that was not held at the mark.
                 let has_news = |account: Acct| {
@@ -191,6 +193,17 @@ impl Backlog {
             }
             Holder::Several => false,
         }
+    }
+
+    /// Whether a head that is still missing is of an account in which the later comparison has found nothing new.
+    /// That was then with another process of the same key, or with one that has lost its disk.
+    fn has_head_outside(&self, lattice: &Lattice<impl BlockStore>, later: &Comparison) -> bool {
+        let Names { key, heads, held, .. } = &self.names;
+        heads[*held..].iter().any(|head| {
+            let start = head.start.to_be_bytes();
+            let mut accounts = lattice.accounts_starting(&start).peekable();
+            accounts.peek().is_some() && !accounts.any(|it| later.touches(it)) && head.find(lattice, key).is_none()
+        })
     }
 
     /// Also covers the blocks that an earlier backlog did.
@@ -230,12 +243,12 @@ impl Backlog {
             || self.overdue.is_some_and(|(first, end)| (first..end).contains(&at))
     }
 
-    /// Whether it may have a block of this account that is not held.
-    pub fn awaits(&self, lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
-        if self.is_untouched.get(account.0 as usize) == Some(&true) {
+    /// Whether it may have a block of this account that is not held. An account that is unknown here has no number.
+    pub fn awaits(&self, lattice: &Lattice<impl BlockStore>, address: &Address, account: Option<Acct>) -> bool {
+        if account.is_some_and(|account| self.is_untouched.get(account.0 as usize) == Some(&true)) {
             return false;
         }
-        let (names, start) = (&self.names, NamedHead::start_of(&lattice.address(account)));
+        let (names, start) = (&self.names, NamedHead::start_of(address));
         if u64::from(start) >= names.below || names.checkpoint.is_some() {
             return true;
         }
@@ -271,7 +284,8 @@ impl Backlog {
     /// Whether its time has run out, and no block that is not final is in dispute for it.
     pub fn is_moot(&mut self, lattice: &Lattice<impl BlockStore>) -> bool {
         let Some((first, end)) = self.overdue else { return self.open_from.is_none() };
-        let is_disputed = |at: &Ref| !lattice.status(*at).is_final && self.awaits(lattice, lattice.fields(*at).account);
+        let awaits = |account: Acct| self.awaits(lattice, &lattice.address(account), Some(account));
+        let is_disputed = |at: &Ref| !lattice.status(*at).is_final && awaits(lattice.fields(*at).account);
         match lattice.refs(first.0..end.0.min(lattice.len())).filter(|at| !lattice.is_void(*at)).find(is_disputed) {
             Some(disputed) => {
                 // The next search need not begin any earlier.

@@ -3,21 +3,24 @@
 //! A peer can change a verdict here only by a rival or by a checkpoint that forces a send. It names those long before its
 //! backlog has come, and the sends that they touch are *disputed* meanwhile. See `journal/disputes.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use super::backlogs::{Backlog, Comparison, CountedBacklog, HeadKey, NamedHeads};
-use crate::{Acct, Address, BlockStore, Ref, Verdict};
+use crate::{Acct, Address, BlockId, BlockStore, Ref, Verdict};
 
 /// So many peers' backlogs are told apart.
-const MOST_BACKLOGS: usize = 16;
+const MOST_BACKLOGS: usize = 64;
 /// So many of their heads are kept, in 24 MB. The accounts of any more stay in dispute.
 const MOST_HEADS: usize = 1 << 21;
+/// So many disputes of one account are told apart. A further one is joined to the last.
+const MOST_OF_ACCOUNT: usize = 4;
 
 /// A peer's word that an account's blocks may be rejected, from one sequence number on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dispute {
     /// That number.
     pub seq: u32,
@@ -30,9 +33,9 @@ pub struct Dispute {
 /// All that is in dispute.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Disputes {
-    open: BTreeMap<Acct, Dispute>,
+    open: BTreeSet<(Acct, Dispute)>,
     /// The same once their time has run out, each with the first block that it no longer covers.
-    overdue: BTreeMap<Acct, (Dispute, Ref)>,
+    overdue: BTreeMap<(Acct, Dispute), Ref>,
     backlogs: Vec<Backlog>,
     revision: u64,
     /// How often a peer has added to them.
@@ -42,9 +45,9 @@ pub struct Disputes {
 /// [`Disputes`] as format 10 stored them.
 #[derive(Deserialize)]
 pub struct CountedDisputes {
-    open: BTreeMap<Acct, Dispute>,
+    open: BTreeSet<(Acct, Dispute)>,
     backlog: Option<CountedBacklog>,
-    overdue: BTreeMap<Acct, (Dispute, Ref)>,
+    overdue: BTreeMap<(Acct, Dispute), Ref>,
     overdue_backlog: Option<(CountedBacklog, Ref)>,
     revision: u64,
     additions: u64,
@@ -71,6 +74,19 @@ impl Disputes {
 }
 
 impl Dispute {
+    fn all_of(account: Acct) -> RangeInclusive<(Acct, Self)> {
+        let first = Self { seq: 0, has_rival: false, checkpoint: 0 };
+        (account, first)..=(account, Self { seq: u32::MAX, has_rival: true, checkpoint: u64::MAX })
+    }
+
+    /// Which of an account's known disputes this one is to be joined to, if any. Each rival must be awaited by itself.
+    fn partner_among(&self, known: &[Self]) -> Option<Self> {
+        match known.iter().find(|other| other.seq == self.seq) {
+            Some(same) => Some(*same),
+            None => known.get(MOST_OF_ACCOUNT - 1).copied(),
+        }
+    }
+
     /// One peer's word must not end another's dispute sooner.
     fn and(self, other: &Self) -> Self {
         Self {
@@ -90,9 +106,9 @@ impl<S: BlockStore> Lattice<S> {
     /// Takes over the disputes of an earlier run. A power cut may have taken that run's last blocks, whose numbers will be reused.
     pub fn resume_disputes(&mut self, mut disputes: Disputes) {
         let (accounts, len) = (self.store().addresses(), Ref(self.len()));
-        disputes.open.retain(|account, _| account.0 < accounts);
-        disputes.overdue.retain(|account, _| account.0 < accounts);
-        disputes.overdue.values_mut().for_each(|(_, end)| *end = len.min(*end));
+        disputes.open.retain(|(account, _)| account.0 < accounts);
+        disputes.overdue.retain(|(account, _), _| account.0 < accounts);
+        disputes.overdue.values_mut().for_each(|end| *end = len.min(*end));
         for backlog in &mut disputes.backlogs {
             backlog.is_untouched.truncate(accounts as usize);
             backlog.open_from = backlog.open_from.map(|first| len.min(first));
@@ -107,19 +123,24 @@ impl<S: BlockStore> Lattice<S> {
         if !self.is_undecided(account, &dispute) {
             return false;
         }
-        let known = self.disputes.open.get(&account).copied().filter(|known| self.is_undecided(account, known));
+        let of_account = self.disputes.open.range(Dispute::all_of(account)).map(|(_, known)| *known);
+        let (undecided, decided): (Vec<_>, Vec<_>) = of_account.partition(|known| self.is_undecided(account, known));
+        let known = dispute.partner_among(&undecided);
         if let Some(known) = known {
             dispute = dispute.and(&known);
         }
         if known != Some(dispute) {
-            self.disputes.open.insert(account, dispute);
+            for old in decided.into_iter().chain(known) {
+                self.disputes.open.remove(&(account, old));
+            }
+            self.disputes.open.insert((account, dispute));
             self.disputes.additions += 1;
             self.revise_disputes();
         }
         known.is_none_or(|known| dispute.seq < known.seq)
     }
 
-    /// Notes a peer's large backlog. A later block of any account that it touches may have a rival in it.
+    /// Notes a peer's backlog. A later block of any account that it touches may have a rival in it.
     pub fn note_backlog(&mut self, comparison: Comparison) {
         let earlier = self.take_backlogs(|backlog, lattice| backlog.is_superseded_by(lattice, &comparison));
         let mut backlog = Backlog::new(comparison);
@@ -134,22 +155,14 @@ impl<S: BlockStore> Lattice<S> {
         self.revise_disputes();
     }
 
-    /// Notes that a peer has little or nothing that is not held. If it has left a backlog's heads unnamed, that backlog shrinks to
-    /// the accounts of which it still has more. Says whether it should name their heads now.
-    pub fn note_rest_of_backlog(&mut self, comparison: Comparison) -> bool {
-        let mut earlier = self
-            .take_backlogs(|backlog, lattice| !backlog.is_named() && backlog.is_superseded_by(lattice, &comparison));
-        let Some(mut whole) = earlier.pop() else { return false };
-        self.revise_disputes();
-        if comparison.wanted == 0 {
-            return false;
+    /// Notes that a peer has nothing that is not held. That ends a backlog whose heads it has left unnamed.
+    pub fn note_level(&mut self, comparison: &Comparison) {
+        let has_come = |backlog: &mut Backlog, lattice: &Self| {
+            !backlog.is_named() && backlog.is_superseded_by(lattice, comparison)
+        };
+        if !self.take_backlogs(has_come).is_empty() {
+            self.revise_disputes();
         }
-        earlier.iter().for_each(|other| whole.fold(other));
-        let mut rest = Backlog::new(comparison);
-        rest.is_untouched.iter_mut().zip(&whole.is_untouched).for_each(|(is_now, was)| *is_now |= was);
-        (rest.open_from, rest.overdue) = (whole.open_from, whole.overdue);
-        self.disputes.backlogs.push(rest);
-        true
     }
 
     /// Takes the next part of the list of heads that has this key. Says whether more parts are awaited.
@@ -198,13 +211,13 @@ impl<S: BlockStore> Lattice<S> {
         if !self.take_backlogs(Backlog::review).is_empty() {
             self.revise_disputes();
         }
-        while let Some((account, (dispute, _))) = self.disputes.overdue.first_key_value()
+        while let Some(((account, dispute), _)) = self.disputes.overdue.first_key_value()
             && !self.is_undecided(*account, dispute)
         {
             self.disputes.overdue.pop_first();
             self.revise_disputes();
         }
-        while let Some((account, dispute)) = self.disputes.open.first_key_value() {
+        while let Some((account, dispute)) = self.disputes.open.first() {
             if self.is_undecided(*account, dispute) {
                 return true;
             }
@@ -218,9 +231,13 @@ impl<S: BlockStore> Lattice<S> {
     pub fn close_disputes(&mut self) {
         let end = Ref(self.len());
         let Disputes { open, overdue, backlogs, .. } = &mut self.disputes;
-        for (account, dispute) in std::mem::take(open) {
-            let dispute = overdue.get(&account).map_or(dispute, |(known, _)| dispute.and(known));
-            overdue.insert(account, (dispute, end));
+        for (account, mut dispute) in std::mem::take(open) {
+            let of_account = Vec::from_iter(overdue.range(Dispute::all_of(account)).map(|((_, known), _)| *known));
+            if let Some(known) = dispute.partner_among(&of_account) {
+                overdue.remove(&(account, known));
+                dispute = dispute.and(&known);
+            }
+            overdue.insert((account, dispute), end);
         }
         for backlog in backlogs {
             let waited_from = backlog.open_from.take();
@@ -256,11 +273,37 @@ impl<S: BlockStore> Lattice<S> {
         if self.dispute_revision().is_none() || self.status(at).is_final || self.status(at).verdict == Verdict::Lost {
             return false;
         }
-        let (fields, Disputes { open, overdue, backlogs, .. }) = (self.fields(at), &self.disputes);
-        let is_named = |dispute: &Dispute| fields.seq >= dispute.seq && self.is_undecided(fields.account, dispute);
-        open.get(&fields.account).is_some_and(is_named)
-            || overdue.get(&fields.account).is_some_and(|(dispute, end)| at < *end && is_named(dispute))
-            || backlogs.iter().any(|backlog| backlog.covers(at) && backlog.awaits(self, fields.account))
+        let fields = self.fields(at);
+        self.may_be_rejected(&self.address(fields.account), Some(fields.account), fields.seq, Some(at))
+    }
+
+    /// The same for a block that may not be held, and that then counts as the next to come.
+    pub fn is_block_in_dispute(&self, id: &BlockId) -> bool {
+        if self.dispute_revision().is_none() {
+            return false;
+        }
+        match self.find(id) {
+            Some(at) => self.is_in_dispute(at),
+            None => self.may_be_rejected(&id.account, self.account(&id.account), id.seq, Some(Ref(self.len()))),
+        }
+    }
+
+    /// Whether any dispute or backlog that could bear on a block is still undecided, even one whose time has run out.
+    pub fn awaits_word_on(&self, id: &BlockId) -> bool {
+        self.may_be_rejected(&id.account, self.account(&id.account), id.seq, None)
+    }
+
+    /// `at` is the block's number here. With none, it does not matter when the block came.
+    fn may_be_rejected(&self, address: &Address, account: Option<Acct>, seq: u32, at: Option<Ref>) -> bool {
+        let Disputes { open, overdue, backlogs, .. } = &self.disputes;
+        let is_named = |account: Acct| {
+            let reaches = |dispute: &Dispute| seq >= dispute.seq && self.is_undecided(account, dispute);
+            let mut overdue = overdue.range(Dispute::all_of(account));
+            open.range(Dispute::all_of(account)).any(|(_, dispute)| reaches(dispute))
+                || overdue.any(|((_, dispute), end)| at.is_none_or(|at| at < *end) && reaches(dispute))
+        };
+        let mut covering = backlogs.iter().filter(|backlog| at.is_none_or(|at| backlog.covers(at)));
+        account.is_some_and(is_named) || covering.any(|backlog| backlog.awaits(self, address, account))
     }
 
     /// None if no block is in dispute. Otherwise it changes whenever one that is held may have become so.
