@@ -31,6 +31,7 @@ mod freshness;
 mod gateways;
 mod guard_waits;
 mod hamlet;
+mod hidden_disputes;
 mod history;
 mod large_proofs;
 mod late_blocks;

@@ -123,7 +123,13 @@ pub fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
     while let Some((label, query)) = wire.take_query() {
         let (member, certificate): (_, Option<NodeCertificate>) = (cluster.member(CHEAT), cluster.certificate(GATEWAY));
         let judgement = Some(Judgement { verdict: Verdict::Applied, moved: 1, is_final: true });
-        let standing = |id: &BlockId| Standing { id: *id, judgement, is_risky: false, head: Some(*id) };
+        let standing = |id: &BlockId| Standing {
+            id: *id,
+            judgement,
+            is_risky: false,
+            dispute: Default::default(),
+            head: Some(*id),
+        };
         let confirmation = Confirmation {
             query: query.digest(&member.network),
             counter: 1,

@@ -6,22 +6,7 @@ use kestrel_wallet::provenance::Origin;
 
 use super::Answerer;
 use super::unrooted::Unrooted;
-use crate::{Destination, Standing};
-
-impl Standing {
-    /// Whether a backlog that the node has heard of may reject this payment to the asker. The node then calls it `waiting`,
-    /// and yet gives the money that it moves there, which no send that really waits has. It adds the payer's head once it has
-    /// given up waiting for that backlog.
-    pub fn is_disputed(&self) -> bool {
-        self.judgement.is_some_and(|judgement| judgement.verdict == Verdict::Waiting && judgement.moved > 0)
-    }
-
-    /// Whether the node's only warning is that it saw this payment after a leaf which had passed it. It then names the send
-    /// itself as the head. That is so of a replay, but also of a traveller's payment whose payee asks late.
-    pub fn is_overtaken(&self) -> bool {
-        self.is_risky && self.head == Some(self.id)
-    }
-}
+use crate::{Destination, DisputeState, Standing};
 
 /// `trace` finds the origin of a payment to the asker, which has the given verdict.
 pub(super) fn standing<S: BlockStore>(
@@ -67,10 +52,11 @@ fn standing_by_blocks<S: BlockStore>(
         // Any later head would tell the asker that a rival has this block's place.
         let is_winner = lattice.find(id).is_some_and(|at| lattice.is_winner(at));
         let head = if is_winner { Some(*id) } else { head(lattice, &id.account) };
-        return Standing { id: *id, judgement: None, is_risky, head };
+        return Standing { id: *id, judgement: None, is_risky, dispute: DisputeState::Unknown, head };
     };
     let judgement = node.prover.judge(asker, id);
-    let plain = Standing { id: *id, judgement: Some(judgement), is_risky: false, head: None };
+    let plain =
+        Standing { id: *id, judgement: Some(judgement), is_risky: false, dispute: DisputeState::Unknown, head: None };
     let LocalBody::Send { to, .. } = lattice.fields(at).body else { return plain };
     if lattice.status(at).is_final {
         return plain;
@@ -81,9 +67,9 @@ fn standing_by_blocks<S: BlockStore>(
 
     let is_to_asker = lattice.address(to) == *asker;
     let origin = if is_to_asker { trace(at, judgement) } else { Origin::Clean };
+    let waiting = Standing { judgement: Some(Judgement::WAITING), ..plain };
     if origin == Origin::Disputed {
-        let head = if node.lag.is_waiting() { None } else { head(lattice, &id.account) };
-        return Standing { judgement: Some(Judgement { verdict: Verdict::Waiting, ..judgement }), head, ..plain };
+        return Standing { dispute: DisputeState::Open, ..waiting };
     }
     let is_cut_off = node.destination != Destination::Ledger;
     // The asker may hold a leaf that settles the doubtful source. She then asks about those that she needs.
@@ -94,7 +80,6 @@ fn standing_by_blocks<S: BlockStore>(
     if !matches!(judgement.verdict, Verdict::Applied | Verdict::Waiting) {
         return plain;
     }
-    let waiting = Standing { judgement: Some(Judgement::WAITING), ..plain };
     if is_to_asker && node.lag.delays_check(lattice, at) {
         // Silence would let her accept it unchecked, and a warning would outweigh the word of a node that knows better.
         waiting

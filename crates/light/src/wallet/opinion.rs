@@ -17,7 +17,7 @@ use kestrel_wallet::provenance::{Search, TRACE_BUDGET};
 use super::checks::base_of;
 use super::provenance::LightChains;
 use super::{Entry, LightWallet};
-use crate::{Destination, SignedConfirmation, Standing};
+use crate::{Destination, DisputeState, SignedConfirmation, Standing};
 
 /// A query has so many bytes of leaves for a node that is behind them.
 const LEAVES_BYTES: usize = 8 << 10;
@@ -46,7 +46,6 @@ impl Opinion {
         match standing.judgement.map(|judgement| judgement.verdict) {
             _ if standing.is_overtaken() => Self::Overtaken,
             _ if standing.is_risky => Self::Risky,
-            _ if standing.is_disputed() && standing.head.is_some() => Self::NotYet,
             None if is_cut_off && standing.head.map_or(0, |head| head.seq) < base => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off && standing.head.is_some() => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off => Self::AwaitsBacklog,
@@ -106,7 +105,7 @@ impl LightWallet {
         if self.delays.revision != self.revision {
             let mut since = BTreeMap::new();
             for (send, entry) in self.payments.open_entries() {
-                let is_bounded = entry.claim.is_none() || self.checks.is_disputed(send);
+                let is_bounded = entry.claim.is_none() || self.rests_on_dispute(send);
                 if is_bounded && self.check_by_opinion(send, entry) == Some(Check::Delayed) {
                     let began = self.checks.pending_since(send).unwrap_or(clock.now());
                     since.insert(*send, self.delays.since.get(send).copied().unwrap_or(Some(began)));
@@ -118,7 +117,7 @@ impl LightWallet {
         let over = self.delays.since.iter().filter(|(_, since)| is_over(since)).map(|(send, _)| *send);
         for send in Vec::from_iter(over) {
             // A node in reach that awaits a backlog gets as long as its own owner gives it.
-            let awaits_backlog = self.opinion(&send) == Some(Opinion::AwaitsBacklog) && self.reach.proved.is_some();
+            let awaits_backlog = self.node_awaits_backlog(&send) && self.reach.proved.is_some();
             let since = self.delays.since[&send];
             if !awaits_backlog || since.is_some_and(|at| clock.has_listened(Timer::ClaimedCheckpoints, at)) {
                 self.delays.since.insert(send, None);
@@ -127,10 +126,31 @@ impl LightWallet {
         }
     }
 
+    /// Whether a cut-off node is still waiting for a backlog that bears on a payment.
+    fn node_awaits_backlog(&self, send: &BlockId) -> bool {
+        if !self.rests_on_dispute(send) {
+            return self.opinion(send) == Some(Opinion::AwaitsBacklog);
+        }
+        let is_cut_off = self.checks.word(send).is_some_and(|(_, by)| by != Destination::Ledger);
+        let mut states = self.with_sources(send).flat_map(|id| self.checks.disputes.of(id));
+        is_cut_off && states.any(|state| state == DisputeState::Open)
+    }
+
+    /// Whether a certified node has disputed a payment or one of its sources, and nothing has ended that.
+    fn rests_on_dispute(&self, send: &BlockId) -> bool {
+        !self.checks.has_gateways_verdict(send) && self.with_sources(send).any(|id| self.checks.is_disputed(id))
+    }
+
+    /// A payment, and those of its sources that it has asked about and that are still provisional.
+    fn with_sources<'a>(&'a self, send: &'a BlockId) -> impl Iterator<Item = &'a BlockId> {
+        let sources = self.source_checks.by_payment.get(send).into_iter().flatten();
+        [send].into_iter().chain(sources.filter(|source| !self.held().judge_block(source).is_final))
+    }
+
     /// Whether some payment waits until a certified node has a backlog. That wait is bounded, and the payment is then unanswered.
     pub fn awaits_backlog(&self) -> bool {
         self.payments.open_entries().any(|(send, entry)| {
-            let is_held_up = self.checks.is_disputed(send)
+            let is_held_up = self.rests_on_dispute(send)
                 || entry.claim.is_none() && self.opinion(send) == Some(Opinion::AwaitsBacklog);
             let is_waiting = || matches!(self.certified_check(send, entry), Some(Check::Pending | Check::Delayed));
             is_held_up && !entry.judgement.is_final && is_waiting()
@@ -154,6 +174,13 @@ impl LightWallet {
     }
 
     fn check_by_opinion(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
+        match self.check_apart_from_disputes(send, entry) {
+            None | Some(Check::Passed) if self.rests_on_dispute(send) => Some(Check::Delayed),
+            check => check,
+        }
+    }
+
+    fn check_apart_from_disputes(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         let ours = self.shown_verdict(send, entry).verdict;
         match self.opinion(send)? {
             Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),
@@ -194,8 +221,8 @@ impl LightWallet {
         let is_claimed = self.payments.get(send).is_none_or(|entry| entry.claim.is_some());
         let mut sources = self.source_checks.by_payment.get(send).into_iter().flatten();
         let awaits_source = !is_claimed && sources.any(|source| self.source_checks.awaits(source));
-        // Wallet logs have hashes of this pair, whose flag was once `awaits_source`.
-        let bytes = postcard::to_stdvec(&(word, false)).expect("plain data always serialises");
+        // Wallet logs have hashes of this pair.
+        let bytes = postcard::to_stdvec(&(word, self.rests_on_dispute(send))).expect("plain data always serialises");
         let words = self.held().network().subject(&bytes);
         if awaits_source { Basis::AwaitsSource(words) } else { Basis::Words(words) }
     }
@@ -230,13 +257,15 @@ impl LightWallet {
         }
     }
 
-    /// Begins to ask about the sources of a payment, if it counts here and the node cannot judge it.
+    /// Begins to ask about the sources of a payment, if it counts here and the node cannot judge it. While another node
+    /// disputes some source, no word on the payment alone is enough.
     pub(super) fn ask_about_sources(&mut self, send: BlockId) {
         let counts = self.payments.get(&send).is_some_and(|it| it.judgement.moved > 0 && !it.judgement.is_final);
         if !counts || self.source_checks.by_payment.contains_key(&send) {
             return;
         }
-        if self.opinion(&send) != Some(Opinion::CannotJudge) {
+        let has_disputed_source = self.checks.disputes.unresolved().any(|id| self.payments.get(id).is_none());
+        if self.opinion(&send) != Some(Opinion::CannotJudge) && !has_disputed_source {
             return;
         }
         let mut search = Search::through(LightChains(self), TRACE_BUDGET);

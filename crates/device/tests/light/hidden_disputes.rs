@@ -1,0 +1,267 @@
+//! A stall hears of every dispute that bears on a sale, and only its resolution ends one.
+
+use kestrel_device::Message;
+use kestrel_lattice::{Block, BlockId, Body, Dispute, Verdict};
+use kestrel_sync::{Config, Timer, session};
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::page::Limit;
+
+use super::behind::{LIGHT_STALL, NODE, PAYER, TOWN, finish_download};
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+/// `NODE` is the first kiosk.
+const KINDS: &str = "LFGllGl";
+const OTHER_KIOSK: usize = 5;
+const FRIEND: usize = 6;
+/// This account has no device.
+const STRANGER: usize = 7;
+
+/// The stall's limit is high enough for a sale that needs more than the payer's grant.
+fn advice(mesh: &mut Mesh, stall: usize, send: &BlockId) -> Option<Advice> {
+    while !mesh[stall].review_history() {}
+    let page = mesh[stall].page(Limit { cents: 2 * BALANCE, written_off: 0 });
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+fn is_accepted(mesh: &mut Mesh, stall: usize, send: &BlockId) -> bool {
+    advice(mesh, stall, send) == Some(Advice::Accept)
+}
+
+fn give_town_backlog(mesh: &mut Mesh, blocks: usize) {
+    let to = mesh.address(TOWN);
+    for minute in 0..blocks as u32 {
+        mesh.town.sign(STRANGER, Body::send(to, 1.try_into().unwrap(), minute));
+    }
+    mesh.publish_to(TOWN);
+}
+
+/// The kiosk learns what the town's node has, and the link breaks before any of that has come.
+fn meet_town_briefly(mesh: &mut Mesh) {
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(session::Message::Frame(_, session::Frame::Answer { .. }))
+        | Message::Session(session::Message::Transfer(_) | session::Message::Forks(_))
+        | Message::Gossip(_)
+        | Message::Feed(_)
+            if from == TOWN =>
+        {
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    let held = mesh[NODE].lattice().len();
+    mesh.join(TOWN, NODE);
+    mesh.wait(10);
+    mesh.cut_off(TOWN);
+    mesh.stop_meddling();
+    mesh.wait(130);
+    assert_eq!(mesh[NODE].lattice().len(), held);
+}
+
+#[track_caller]
+fn assert_waits(mesh: &mut Mesh, stall: usize, send: &BlockId) {
+    mesh.throughout(90, |mesh| !is_accepted(mesh, stall, send));
+    assert_eq!(advice(mesh, stall, send), Some(Advice::Wait));
+}
+
+/// The payer has been paid in town, which is settled. The kiosk lacks that, and may have heard that the town has it.
+fn payer_back_from_town(has_kiosk_heard: bool) -> Mesh {
+    let mut mesh = Mesh::new(KINDS);
+    mesh.town.send(STRANGER, PAYER, 300);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[TOWN, LEDGER, PAYER]);
+    mesh.wait(140);
+    mesh.cut_off(LEDGER);
+    give_town_backlog(&mut mesh, 2 * Config::DEFAULT.large_blocks);
+    mesh.wait(130);
+    if has_kiosk_heard {
+        meet_town_briefly(&mut mesh);
+    }
+    mesh.join(NODE, LIGHT_STALL);
+    mesh
+}
+
+/// The payer is honest, so the sale is accepted as soon as no backlog is awaited.
+#[track_caller]
+fn assert_waits_for_backlog(mesh: &mut Mesh, has_kiosk_heard: bool, send: &BlockId) {
+    if has_kiosk_heard {
+        assert_waits(mesh, LIGHT_STALL, send);
+        mesh.cut_power(LIGHT_STALL);
+        mesh.join(NODE, LIGHT_STALL);
+        mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, send));
+        finish_download(mesh);
+    }
+    mesh.within(150, |mesh| is_accepted(mesh, LIGHT_STALL, send));
+}
+
+#[test]
+fn kiosk_disputes_a_send_that_it_cannot_hold() {
+    for has_kiosk_heard in [false, true] {
+        let mut mesh = payer_back_from_town(has_kiosk_heard);
+        mesh.join(PAYER, LIGHT_STALL);
+        mesh.wait(10);
+        // The payer is to deliver nothing herself.
+        mesh.drop_routed_queries_from(PAYER);
+        let send = mesh.pay(PAYER, LIGHT_STALL, BALANCE + 300);
+        mesh.wait(3);
+        assert_eq!(mesh.verdict(NODE, &send), None);
+        assert_waits_for_backlog(&mut mesh, has_kiosk_heard, &send);
+    }
+}
+
+#[test]
+fn kiosk_disputes_a_send_that_waits_for_its_money() {
+    for has_kiosk_heard in [false, true] {
+        let mut mesh = payer_back_from_town(has_kiosk_heard);
+        let town = mesh[TOWN].lattice();
+        let claim = town.winners(town.account(&mesh.address(PAYER)).unwrap()).last().unwrap();
+        let (id, block, proof) = (town.id(claim), town.block(claim), town.stored_proof(claim));
+        mesh[NODE].admit(|lattice| lattice.insert(&id, &block, proof.as_ref()));
+        mesh.join(PAYER, LIGHT_STALL);
+        mesh.wait(10);
+        let send = mesh.pay(PAYER, LIGHT_STALL, BALANCE + 300);
+        mesh.within(10, |mesh| mesh.verdict(NODE, &send) == Some(Verdict::Waiting));
+        assert_waits_for_backlog(&mut mesh, has_kiosk_heard, &send);
+    }
+}
+
+#[test]
+fn kiosk_disputes_the_source_of_a_send_that_it_cannot_judge() {
+    for has_kiosk_heard in [false, true] {
+        let mut mesh = payer_back_from_town(has_kiosk_heard);
+        mesh.join(PAYER, FRIEND);
+        mesh.wait(10);
+        let source = mesh.pay(PAYER, FRIEND, BALANCE + 300);
+        mesh.within(10, |mesh| mesh.is_claimed(FRIEND, &source));
+        mesh.cut_off(PAYER);
+        mesh.join(FRIEND, LIGHT_STALL);
+        mesh.wait(10);
+        let send = mesh.pay(FRIEND, LIGHT_STALL, BALANCE + 1);
+        assert_waits_for_backlog(&mut mesh, has_kiosk_heard, &send);
+    }
+}
+
+/// The payer has spent all in the town's backlog, which has so many other blocks.
+fn kiosk_that_has_heard_of_spent_money(mesh: &mut Mesh, blocks: usize) {
+    mesh.town.pay(PAYER, STRANGER, BALANCE);
+    give_town_backlog(mesh, blocks);
+    meet_town_briefly(mesh);
+    mesh.chain(&[NODE, LIGHT_STALL, PAYER]);
+    mesh.wait(10);
+}
+
+fn disputed_sale(mesh: &mut Mesh) -> BlockId {
+    kiosk_that_has_heard_of_spent_money(mesh, 2 * Config::DEFAULT.large_blocks);
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(10, |mesh| mesh[LIGHT_STALL].is_in_dispute(&send));
+    send
+}
+
+#[test]
+fn another_kiosk_ends_no_dispute() {
+    let mut mesh = Mesh::new(KINDS);
+    let send = disputed_sale(&mut mesh);
+    mesh.cut(NODE, LIGHT_STALL);
+    for _ in 0..2 {
+        mesh.join(OTHER_KIOSK, LIGHT_STALL);
+        mesh.throughout(150, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+        assert!(mesh.is_applied(OTHER_KIOSK, &send));
+        mesh.cut_power(LIGHT_STALL);
+    }
+    mesh.join(OTHER_KIOSK, LIGHT_STALL);
+    mesh.throughout(Timer::ClaimedCheckpoints.period().as_secs() + 60, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+    assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
+}
+
+#[test]
+fn kiosk_on_an_old_disk_ends_no_dispute() {
+    let mut mesh = Mesh::new(KINDS);
+    let old_disk = mesh.backup(NODE);
+    let send = disputed_sale(&mut mesh);
+    mesh.start_from(NODE, old_disk);
+    mesh.chain(&[OTHER_KIOSK, NODE, LIGHT_STALL]);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+    assert!(mesh.is_applied(NODE, &send) && !mesh[NODE].is_in_dispute(&send));
+}
+
+#[test]
+fn kiosk_resolves_its_dispute_after_a_plain_restart() {
+    let mut mesh = payer_back_from_town(true);
+    mesh.join(PAYER, LIGHT_STALL);
+    mesh.wait(10);
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(10, |mesh| mesh[LIGHT_STALL].is_in_dispute(&send));
+    mesh.cut_power(NODE);
+    mesh.join(NODE, LIGHT_STALL);
+    mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+    finish_download(&mut mesh);
+    mesh.within(150, |mesh| is_accepted(mesh, LIGHT_STALL, &send));
+}
+
+#[test]
+fn small_backlog_puts_only_its_accounts_in_dispute() {
+    for blocks in [0, Config::DEFAULT.large_blocks / 2] {
+        for stall in [NODE, LIGHT_STALL] {
+            let mut mesh = Mesh::new(KINDS);
+            kiosk_that_has_heard_of_spent_money(&mut mesh, blocks);
+            mesh.chain(&[FRIEND, NODE, PAYER]);
+            mesh.wait(10);
+            let honest = mesh.pay(FRIEND, stall, 49);
+            mesh.within(3, |mesh| is_accepted(mesh, stall, &honest));
+            let send = mesh.pay(PAYER, stall, 49);
+            assert_waits(&mut mesh, stall, &send);
+        }
+    }
+}
+
+#[test]
+fn rival_in_a_small_backlog_disputes_an_earlier_sale() {
+    let mut mesh = Mesh::new(KINDS);
+    mesh.join(PAYER, NODE);
+    mesh.wait(10);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(10, |mesh| is_accepted(mesh, NODE, &send));
+    mesh.wait(10);
+    mesh.town.pay(PAYER, STRANGER, BALANCE);
+    mesh.publish_to(TOWN);
+    meet_town_briefly(&mut mesh);
+    assert!(mesh[NODE].is_in_dispute(&send) && !is_accepted(&mut mesh, NODE, &send));
+}
+
+#[test]
+fn forced_send_in_a_small_backlog_is_disputed() {
+    let mut mesh = Mesh::new("LFFF");
+    let stranger = 5;
+    mesh.is_settling = false;
+    mesh.town.pay(stranger, PAYER, 500);
+    let send = mesh.town.pay(PAYER, NODE, BALANCE + 500);
+    mesh.publish_to(NODE);
+    mesh.town.anchor_only([0, PAYER]);
+    mesh.publish_to(TOWN);
+    assert_eq!(mesh.verdict(TOWN, &send), Some(Verdict::Unfunded));
+    meet_town_briefly(&mut mesh);
+    assert!(mesh.is_applied(NODE, &send) && mesh[NODE].is_in_dispute(&send));
+}
+
+#[test]
+fn first_of_two_rivals_to_arrive_does_not_end_the_others_dispute() {
+    let mut mesh = Mesh::new(KINDS);
+    let open = mesh.town.heads[STRANGER];
+    let sends = [1, 2, 3].map(|cents| mesh.town.send(STRANGER, NODE, cents));
+    mesh.publish_to(NODE);
+    mesh.town.heads[STRANGER] = open;
+    let to = mesh.address(TOWN);
+    let hash = |body: &Body| mesh.town.fixture.network.id(&Block::after(&open, body.clone())).hash;
+    let mut rivals = (0..).map(|minute| Body::send(to, 1.try_into().unwrap(), minute));
+    let loser = rivals.find(|body| hash(body) > sends[0].hash).unwrap();
+    mesh[NODE].admit(|lattice| {
+        let account = lattice.account(&open.account).unwrap();
+        for seq in [sends[0].seq, sends[2].seq] {
+            lattice.note_dispute(account, Dispute { seq, has_rival: true, checkpoint: 0 });
+        }
+    });
+    mesh.town.sign(STRANGER, loser);
+    mesh.publish_to(NODE);
+    let lattice = mesh[NODE].lattice();
+    assert_eq!(sends.map(|send| lattice.is_in_dispute(lattice.find(&send).unwrap())), [false, false, true]);
+}

@@ -1,0 +1,55 @@
+# A stall was not told of a dispute, or another word ended it
+
+An independent test of the core found the first three on real processes (`regressions/hidden_disputes.py`). In each a cut-off stall was told
+to hand over goods for money that a backlog had spent. The directed tests are in `device/tests/light/hidden_disputes.rs`.
+
+## A kiosk hid its dispute behind "cannot judge"
+**Cause.** A dispute was found only by tracing the money of a payment to the asker, and was encoded as a `waiting` verdict that moves money.
+A send that really waits moves none, one that is not held has no verdict, and a source is not traced. All three came out as "cannot judge", which a stall accepts unchecked.
+
+**Fix.** A standing has a field for its dispute, and a cut-off node fills it in for every block that it is asked about. A block that it does not hold counts as the next to come.
+A payment waits while it or any source that it has asked about is disputed.
+
+[The first design](disputes.md#options) had refused a new field, since wallets store signed reports. The field shares the byte of `is_risky`, so old reports keep their bytes and signatures, and a report does not grow.
+
+**Tests.** The three `kiosk_disputes_…`.
+
+## Another kiosk, or the same one on an old disk, ended a dispute
+**Cause.** A light wallet kept one word for each payment, and any equal node's `applied` replaced a dispute. Not mentioning a dispute counted as ending it.
+
+**Fix.** The wallet keeps disputes apart from that word, one for each node. One ends with finality, with a gateway's verdict, or when its own node calls it resolved.
+
+| How a node knows that it may say "resolved" | Result |
+|---|---|
+| Count a dispute as a warning, which only a gateway clears | Every honest sale in a merge between two cut-off valleys would stay Risky. |
+| Report a count of blocks with each word | Other blocks pass for the backlog, as they did [before heads were named](named-heads.md). |
+| Store an id with the disputes | The file goes when the last dispute does, and an old disk can have the id without the dispute. |
+| **Remember in memory which blocks it has reported as disputed** | Chosen. After a plain restart it reports the dispute again, and can then resolve it. |
+
+**Cost.** If a kiosk restarts, and its merge ends before the stall next asks it, an honest sale stays Risky until it is final. So does one whose stall never meets that kiosk again.
+A kiosk on an old disk can still resolve a forgotten dispute, if it meanwhile disputes the same block for a second backlog and then gets that one.
+
+**Tests.** `another_kiosk_ends_no_dispute`, `kiosk_on_an_old_disk_ends_no_dispute`, and for the other direction `kiosk_resolves_its_dispute_after_a_plain_restart`.
+
+## A backlog of up to 4,096 blocks disputed nothing
+**Cause.** Touched accounts, rivals, forced sends and heads were noted or sent only for a large bundle, on the guess that a small one comes at once.
+
+**Fix.** There is no least size. That also removed the special case for the small rest of a large backlog. The report suggested noting a small backlog only if its answer is late.
+That needs a timer, leaves a window in which the stall accepts, and names no heads if the link breaks in it.
+
+**Cost.** A session that brings blocks now also brings their heads, at about 3 bytes an account and 45 for the list (calculated), and the node writes `disputes.log` once. A node tells 64 backlogs apart, and not 16, since many neighbours may each have a small one.
+
+**Tests.** `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.
+
+## One ledger process's backlog was taken for the other's
+The deterministic simulation [found that](last-sweep.md#two-ledger-processes). A later description by the same key replaced the earlier one if it counted as many blocks.
+It now does so only if it touches every account whose named head is still missing, which a peer that holds that head always does. That needs no name for each process, and also covers a peer that has lost its disk.
+It does not help if the first process had named no heads, or if both have news of that very account.
+
+**Test.** `backlog_of_one_ledger_process_outlasts_the_other_s`.
+
+## The first of two rivals ended both disputes
+A review of the design found that by reading: an account had one dispute, with the lowest sequence number. It now has up to four, each awaited by itself. The stored bytes are the same.
+A fifth is joined to the fourth as before.
+
+**Test.** `first_of_two_rivals_to_arrive…`.
