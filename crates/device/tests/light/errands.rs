@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kestrel_lattice::Verdict;
+
 use super::ledger_key::replace_ledger;
 use crate::rig::{LEDGER, Mesh};
 
@@ -124,4 +126,41 @@ fn a_wiped_wallet_whose_route_is_slow_gets_back_the_payments_to_her() {
     mesh.delay(GATEWAY, WALKER, Duration::from_secs(3));
     mesh.join(WALKER, GATEWAY);
     mesh.within(120, |mesh| sends.iter().all(|send| mesh.is_final(WALKER, send)));
+}
+
+/// A phone pays the stall and drowns. Its owner restores her key in town, and makes so many payments there.
+#[test]
+fn walker_who_holds_the_payers_newer_leaf_carries_her_lost_sale() {
+    for (walker, payments) in [(WALKER, 1), (WALKER, 3), (PAYER, 1), (PAYER, 3)] {
+        println!("the walker is {walker}, after {payments} payments");
+        let mut mesh = hamlet(false);
+        mesh.cut_off(NEIGHBOUR);
+        let sale = mesh.pay(PAYER, STALL, 300);
+        mesh.within(70, |mesh| mesh.is_claimed(STALL, &sale));
+        mesh.lose_disk(PAYER);
+        mesh.join(PAYER, GATEWAY);
+        mesh.within(100, |mesh| mesh[PAYER].may_sign());
+        for _ in 0..payments {
+            let send = mesh.pay(PAYER, GATEWAY, 1);
+            mesh.within(30, |mesh| mesh.is_final(PAYER, &send));
+        }
+        mesh.wait(30);
+        // The proof of her next payment starts at her leaf.
+        mesh.cut_off(WALKER);
+        mesh.cut_off(PAYER);
+        mesh.join(PAYER, WALKER);
+        mesh.wait(10);
+        mesh.pay(PAYER, WALKER, 1);
+        mesh.wait(10);
+        mesh.chain(&[PAYER, GATEWAY, WALKER]);
+        mesh.wait(70);
+        assert!(mesh[walker].owners_wallet().unwrap().held().covered_since(&sale).is_some());
+        for other in [STALL, GATEWAY, STALL, GATEWAY] {
+            mesh.cut_off(walker);
+            mesh.wait(70);
+            mesh.join(walker, other);
+            mesh.wait(30);
+        }
+        assert_eq!(mesh.verdict(LEDGER, &sale), Some(Verdict::Lost));
+    }
 }

@@ -49,6 +49,10 @@ impl Errands {
         true
     }
 
+    pub fn has(&self, id: &BlockId) -> bool {
+        self.open.contains(id)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
     }
@@ -62,7 +66,7 @@ impl LightWallet {
     /// A neighbour has offered a block that is older than the wallet's own leaf of that account.
     pub(super) fn add_errand_for_offer(&mut self, clock: &Clock, from: Address, id: BlockId) {
         // With the ledger in reach, the neighbour can ask by itself.
-        if self.reaches_ledger() || self.errands.open.contains(&id) {
+        if self.reaches_ledger() || self.errands.has(&id) {
             return;
         }
         if self.errands.offered_by.take(clock.now(), from) {
