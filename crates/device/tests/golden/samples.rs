@@ -59,6 +59,10 @@ impl<'de> Deserializer<'de> for &mut Maker {
 
     /// Serde widens this to any type of number.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        // A standing has three flags in one byte. They are all set, as a `bool` is.
+        if self.names.last() == Some(&"flags") {
+            return visitor.visit_u8(0b111);
+        }
         self.number = self.number % u8::MAX + 1;
         visitor.visit_u8(self.number)
     }
