@@ -37,6 +37,8 @@ A kiosk on an old disk can still resolve a forgotten dispute, if it meanwhile di
 **Fix.** There is no least size. That also removed the special case for the small rest of a large backlog. The report suggested noting a small backlog only if its answer is late.
 That needs a timer, leaves a window in which the stall accepts, and names no heads if the link breaks in it.
 
+At first that stopped trade between two stand-ins. Their own session disputed the payer for a moment, and the owner logs a delayed check until a certified node speaks. So a stand-in's check is only `pending` while an answer is on its way.
+
 **Cost.** A session that brings blocks now also brings their heads, at about 3 bytes an account and 45 for the list (calculated), and the node writes `disputes.log` once. A node tells 64 backlogs apart, and not 16, since many neighbours may each have a small one.
 
 **Tests.** `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.

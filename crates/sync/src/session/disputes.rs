@@ -147,6 +147,12 @@ impl<D: PieceStore> Sessions<D> {
         links.any(|link| matches!(link.session.download, Download::Missing(_) | Download::Requested(..)))
     }
 
+    /// Whether any peer's answer is on its way that is no large bundle, as far as is known.
+    pub fn awaits_answer(&self) -> bool {
+        let mut downloads = self.links.values().map(|link| link.session.download);
+        downloads.any(|it| matches!(it, Download::Missing(_) | Download::Requested(..) | Download::Unpacking(_)))
+    }
+
     pub(super) fn note_description<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, shown: Description) {
         if self.role.anchors() {
             return;
