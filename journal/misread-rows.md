@@ -6,7 +6,7 @@
 A row with `USD` under `Payment currency` was paid in the books' shillings, with no fault or warning. Only six exact titles were known.
 
 More titles would only move the bug. So a column now counts as the rows' currency if most of its cells name one, under any title, and every such column is
-checked. A line above the header that names one currency counts as the title of the amounts does. A remark that names another currency, and a title that
+checked. A line above the header that speaks of the amounts and names one currency counts as the title of the amounts does. A remark that names another currency, and a title that
 speaks of thousands or of two currencies, get the warning `other-unit`: "funded in EUR" is as likely there as "pay in EUR", and the row's own cells are clear.
 
 I first took any single cell that is a code for its row's currency. A column of three-letter village codes would then have had faults at random, so the column's
@@ -23,6 +23,10 @@ Words that are also names, such as Suma, are a label only by themselves. Anythin
 
 ## An older encoding
 `1 250,00` with the no-break space of Windows-1252 was "not a number above zero". It now has the fault `encoding`, which says how to save the sheet. The file is still decoded by one call.
+
+## What a tester of the fix found
+A village named Pound Hill, or a clerk named Franc in the title, refused every row. A cell must now be a currency's whole name, and a title must speak of the amounts.
+A unit in a total row, in HXL tags, in small letters or as '000 passed in silence. A second row that lacked a phone too was still dropped, so after one row a label must stand alone.
 
 **Tests.** `regressions/misread_rows.py`, and five tests in `crates/agency/tests/grant_files.rs`, which try 288 titles and spellings, and 90 layouts and words.
 

@@ -652,6 +652,10 @@ impl Settlement {
         let notaries = &mut self.witnesses.notaries;
         notaries.recover();
         if let Some(serial) = notaries.established_roster() {
+            if self.has_read_notes && !self.notes.has(Note::FirstRoster) {
+                let first = self.notes.notes.get(&Note::Notaries).map_or(serial, |recorded| serial.min(*recorded));
+                self.notes.set(Note::FirstRoster, first);
+            }
             self.notes.raise(Note::Notaries, serial);
         }
         if let Some(serial) = notaries.last_heard_predecessor() {
@@ -662,12 +666,13 @@ impl Settlement {
     fn inform_notaries(&mut self) {
         let has_listened = !self.witnesses.is_listening() && !self.is_restored();
         let (notaries, Some(tip)) = (&mut self.witnesses.notaries, self.tip) else { return };
-        let [recorded_roster, earliest_roster] =
-            [Note::Notaries, Note::EarliestRoster].map(|note| self.notes.notes.get(&note).copied());
+        let [recorded_roster, first_roster, earliest_roster] =
+            [Note::Notaries, Note::FirstRoster, Note::EarliestRoster].map(|note| self.notes.notes.get(&note).copied());
         notaries.follow(LedgerView {
             tip,
             is_behind: tip.number < self.shown_at_read,
             recorded_roster,
+            first_roster,
             earliest_roster,
             has_listened,
         });

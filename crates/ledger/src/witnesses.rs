@@ -9,7 +9,7 @@
 //! | the gateways, until the first roster has taken over from them | none in advance, since each stores a checkpoint before it passes that on | all |
 //!
 //! A database that began empty lists no gateway, and silence proves nothing. So it first needs a certified gateway that holds a
-//! checkpoint, which names the others and the notaries that served. Only the agency can show that the network is new.
+//! checkpoint and a list, which names the others. Only the agency's original folder can show that the network is new.
 //!
 //! From 6 s after a start, a listening ledger answers from what it holds. It signs the state root of its last checkpoint with the
 //! date of the root before, and none if it has lost them all. It tells no owner where her chain ends while it knows that it has gone
@@ -151,9 +151,9 @@ impl Witnesses {
         if earlier_claim.is_some() {
             return;
         }
-        // Only the first answer counts, since a new kiosk soon has whatever checkpoints the ledger itself has found.
-        let knows_past = answer.is_certified && answer.highest > 0;
-        let is_new_network = gateway == self.agency && self.notaries.knows_every_roster();
+        // A new kiosk may have checkpoints from a neighbour, but only a ledger gives it a list.
+        let knows_past = answer.is_certified && answer.highest > 0 && !answer.list.is_empty();
+        let is_new_network = gateway == self.agency && answer.is_caught_up && answer.highest == 0;
         listening.has_heard_past |= knows_past || is_new_network;
         // A gateway's word can add to those that are waited for, and only the operator's can take one away.
         for (other, version) in &answer.list {

@@ -46,7 +46,7 @@ impl Valley {
 
     /// The old gateway's answer: it is level with the ledger, and has this list.
     fn listing(&mut self, list: GatewayList) -> (Address, Option<GatewayAnswer>) {
-        (self.old, Some(GatewayAnswer { highest: self.tip(), list, is_certified: false }))
+        (self.old, Some(GatewayAnswer { highest: self.tip(), list, ..GatewayAnswer::default() }))
     }
 }
 
@@ -195,9 +195,10 @@ fn a_liar_that_links_again_and_again_adds_only_one_list_to_the_database() {
     let mut valley = Valley::new();
     let mut process = valley.run([]);
     for round in 0..5 {
-        process
-            .settlement
-            .hear([(valley.new, Some(GatewayAnswer { highest: 0, list: invented(round, 100), is_certified: false }))]);
+        process.settlement.hear([(
+            valley.new,
+            Some(GatewayAnswer { highest: 0, list: invented(round, 100), ..GatewayAnswer::default() }),
+        )]);
         process.finish(&mut valley.database);
     }
     assert_eq!(gateways(&valley.database.notes().unwrap()).count(), 2 + 100);

@@ -66,7 +66,12 @@ impl Scene {
     /// Gateway 0 has every checkpoint, and gateway 1 only the first.
     fn sound_answer(&self, index: u64) -> GatewayAnswer {
         let list = [(self.gateway(0), 0), (self.gateway(1), 0)].into();
-        GatewayAnswer { highest: if index == 0 { self.released } else { 1 }, list, is_certified: true }
+        GatewayAnswer {
+            highest: if index == 0 { self.released } else { 1 },
+            list,
+            is_certified: true,
+            is_caught_up: true,
+        }
     }
 
     /// Runs for an hour with these gateways linked. Those with a list have kept the roster too.
@@ -132,23 +137,25 @@ fn no_number_is_signed_again_whichever_witnesses_are_early_late_empty_or_absent(
 }
 
 #[test]
-fn a_stranger_with_a_checkpoint_is_no_witness_nor_is_a_kiosk_that_gets_one_meanwhile() {
+fn a_stranger_is_no_witness_nor_is_a_kiosk_that_has_its_checkpoints_from_a_neighbour() {
     let mut scene = Scene::with_new_notaries();
-    for (index, highest, is_certified) in [(2, 1, false), (3, 0, true), (3, 1, true)] {
-        scene.run(vec![(scene.gateway(index), GatewayAnswer { highest, is_certified, ..GatewayAnswer::default() })]);
-        assert!(scene.process.settlement.report().awaits_any_gateway);
-    }
+    let stranger = GatewayAnswer { is_certified: false, list: [(scene.gateway(2), 0)].into(), ..scene.sound_answer(1) };
+    let new_kiosk = GatewayAnswer { list: [].into(), ..scene.sound_answer(1) };
+    scene.process.settlement.hear([(scene.gateway(2), Some(stranger)), (scene.gateway(3), Some(new_kiosk))]);
+    scene.process.finish(&mut scene.database);
+    scene.run(Vec::new());
+    assert!(scene.process.settlement.report().awaits_any_gateway);
 }
 
 #[test]
-fn the_agency_shows_that_the_network_is_new_only_if_it_has_kept_every_roster() {
-    for is_complete in [true, false] {
-        let mut scene = Scene::new(|it| Rosters { is_complete, ..roster(&it.fixture, 2, NEW).into() });
-        scene.run(vec![(scene.gateway(2), GatewayAnswer::default())]);
+fn only_the_agency_s_original_folder_shows_that_the_network_is_new() {
+    for is_caught_up in [true, false] {
+        let mut scene = Scene::with_new_notaries();
+        let answer = GatewayAnswer { is_caught_up, ..GatewayAnswer::default() };
+        scene.run(vec![(scene.gateway(2), answer.clone())]);
         assert_eq!(scene.process.settlement.state(), State::Listening);
-        let linked = [scene.gateway(2), scene.economy.fixture.address(0)].map(|it| (it, GatewayAnswer::default()));
-        scene.run(linked.into());
-        assert_eq!(scene.process.settlement.state(), if is_complete { State::Signing } else { State::Listening });
+        scene.run(vec![(scene.gateway(2), answer.clone()), (scene.economy.fixture.address(0), answer)]);
+        assert_eq!(scene.process.settlement.state(), if is_caught_up { State::Signing } else { State::Listening });
     }
 }
 

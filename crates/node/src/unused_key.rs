@@ -8,7 +8,6 @@
 //! inode and change time, and does not count beside a file that was copied, renamed or restored from a backup.
 //!
 //! `kestrel forge` writes `KEY.forged` in the same way. Such a key has blocks to wait for, but has served no sale.
-//! And `kestrel create-network` writes `KEY.no-notaries` for the agency's key, which its first roster takes.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -30,25 +29,11 @@ pub fn mark(key_file: &Path) -> Result<(), BadFile> {
 
 /// Records that `kestrel forge` has signed with the key in this file, and that it has never run a node.
 pub fn mark_forged(key_file: &Path) -> Result<(), BadFile> {
-    write_marker(key_file, ".forged")
-}
-
-/// Records that the agency's key in this file has never appointed notaries.
-pub fn mark_no_notaries(key_file: &Path) -> Result<(), BadFile> {
-    write_marker(key_file, ".no-notaries")
-}
-
-/// [`take`] for that marker. One that cannot be removed does not count.
-pub fn take_no_notaries(key_file: &Path) -> bool {
-    take_marker(key_file, ".no-notaries").unwrap_or(false)
-}
-
-fn write_marker(key_file: &Path, suffix: &str) -> Result<(), BadFile> {
-    let marker = files::beside_key(key_file, suffix)?;
+    let marker = files::beside_key(key_file, ".forged")?;
     files::at(&marker, || fs::write(&marker, fingerprint(key_file)?))
 }
 
-/// The same for the marker of [`mark_forged`].
+/// [`take`] for that marker. One that cannot be removed does not count.
 pub(crate) fn take_forged(key_file: &Path) -> bool {
     take_marker(key_file, ".forged").unwrap_or(false)
 }
@@ -86,13 +71,10 @@ fn take_marker(key_file: &Path, suffix: &str) -> Result<bool, BadFile> {
     })
 }
 
-/// Replaces a key file with a new version of itself. The markers name the old file, so they are written again.
+/// Replaces a key file with a new version of itself. The marker names the old file, so it is written again.
 pub fn rewrite(key_file: &Path, file: &KeyFile) -> Result<(), BadFile> {
-    let (is_unused, has_no_notaries) = (take(key_file)?, take_no_notaries(key_file));
+    let is_unused = take(key_file)?;
     file.write(key_file)?;
-    if has_no_notaries {
-        mark_no_notaries(key_file)?;
-    }
     if is_unused { mark(key_file) } else { Ok(()) }
 }
 

@@ -65,7 +65,8 @@ const CURRENCY_WORDS: &[&str] = &[
     "العملة",
     "عملة",
 ];
-const THOUSAND_WORDS: &[&str] = &["thousands", "millions", "milliers", "miles", "millones", "بالآلاف", "آلاف"];
+const THOUSAND_WORDS: &[&str] =
+    &["000", "000s", "thousand", "thousands", "millions", "milliers", "miles", "millones", "بالآلاف", "آلاف"];
 /// So many rows are searched for addresses, to tell a wallet's address from a postal one.
 const SAMPLE_ROWS: usize = 100;
 
@@ -144,6 +145,7 @@ impl Columns {
                 let cell = row.cell(column);
                 let names_one = currency::is_label(cell, sheet.own_currency)
                     || is_word_for_cents(cell)
+                    || THOUSAND_WORDS.iter().any(|word| word.eq_ignore_ascii_case(cell))
                     || (has_word[column] && !cell.contains(char::is_numeric));
                 majorities[column] += if names_one { 1 } else { -1 };
             }
@@ -152,17 +154,33 @@ impl Columns {
         unread.into_iter().filter(|column| majorities[*column] > 0 || has_exact_title(*column)).collect()
     }
 
-    /// A line such as "Amounts in USD" counts as the title does. One with two currencies may only give a rate.
+    /// Whether a text speaks of thousands, or of cents where the amounts are whole units.
+    pub fn is_other_unit(&self, text: &str) -> bool {
+        // The 000 of a number such as 1,000 is no unit.
+        let mut parts = text.split_whitespace().filter(|part| !part.contains(|next| ('1'..='9').contains(&next)));
+        parts.any(|part| has_any(&words(part), THOUSAND_WORDS)) || (self.unit == Unit::Whole && speaks_of_cents(text))
+    }
+
+    /// A line such as "Amounts in USD" counts as the title does. Any other may only give a rate, or name a fund or a clerk.
     fn read_title_lines(&mut self, sheet: &Sheet) {
+        let own = sheet.own_currency;
         for (line, text) in sheet.title_lines() {
-            let labels = Vec::from_iter(currency::mentioned(text, sheet.own_currency));
-            let names_one = labels.iter().all(|label| currency::agree(labels[0], label));
-            if names_one {
+            let is_about_amounts = |word: &String| {
+                let word = word.trim_end_matches('s');
+                AMOUNT_WORDS.contains(&word) || CURRENCY_WORDS.contains(&word)
+            };
+            let declares = words(text).iter().any(is_about_amounts);
+            let labels = if declares {
+                Vec::from_iter(currency::mentioned_in_any_case(text, own))
+            } else {
+                Vec::from_iter(currency::mentioned(text, own))
+            };
+            let counts = declares && labels.iter().all(|label| currency::agree(labels[0], label));
+            if counts {
                 self.title_currencies.extend(labels.iter().map(|label| (label.to_string(), line)));
             }
-            let has_other_unit =
-                has_any(&words(text), THOUSAND_WORDS) || (self.unit == Unit::Whole && speaks_of_cents(text));
-            if !names_one || has_other_unit {
+            let has_other_currency = !counts && labels.iter().any(|label| !currency::agree(own, label));
+            if has_other_currency || self.is_other_unit(text) {
                 self.unheeded_titles.push(line);
             }
         }

@@ -137,7 +137,7 @@ pub(super) fn is_label(cell: &str, own: &str) -> bool {
         return true;
     }
     let label = if cell.is_ascii() { cell.trim_end_matches('.').to_owned() } else { plain(cell) };
-    (is_known(&label, own) && !is_ordinary_word(&label)) || label.split_whitespace().any(is_unit_name)
+    (is_known(&label, own) && !is_ordinary_word(&label)) || is_full_name(&label)
 }
 
 /// The codes in capitals, the signs and the names of currencies in a free text.
@@ -148,6 +148,20 @@ pub(super) fn mentioned<'a>(text: &'a str, own: &str) -> impl Iterator<Item = &'
     };
     let words = text.split(|next: char| !next.is_alphabetic()).filter(move |word| is_code(word) || is_unit_name(word));
     words.chain(text.matches(|next: char| (next == '$' || !next.is_ascii()) && SIGNS.contains(next)))
+}
+
+/// The same in a text that is about the amounts, where a code may be in small letters.
+pub(super) fn mentioned_in_any_case<'a>(text: &'a str, own: &str) -> impl Iterator<Item = &'a str> {
+    let is_code = move |word: &&str| !word.is_empty() && is_known(word, own) && !is_ordinary_word(word);
+    text.split(|next: char| !next.is_alphabetic()).filter(is_code).chain(mentioned(text, own))
+}
+
+/// "Euros" or "US dollar", and not a place such as Pound Hill.
+fn is_full_name(label: &str) -> bool {
+    match label.rsplit_once(' ') {
+        Some((_, unit)) => is_unit_name(unit) && !named(label).is_empty(),
+        None => is_unit_name(label),
+    }
 }
 
 fn is_ordinary_word(label: &str) -> bool {

@@ -120,10 +120,15 @@ impl<'a> OfficeReader<'a> {
             } else if row.filled().next().is_none() {
                 is_outside_table = true;
             } else if !may_have_payee && self.is_second_header(&row) {
+                if let Err(fault) = self.check_units_named_in(&row, [self.columns.amount]) {
+                    rows.add(row.line, Err(fault));
+                }
                 is_outside_table = false;
             } else if !may_have_payee && let Some(reading) = self.read_as_total(&row, figure) {
                 if reading == Reading::WrongTotal {
                     rows.add(row.line, Err(Fault::Total));
+                } else if let Err(fault) = self.check_units_named_in(&row, 0..row.cells.len()) {
+                    rows.add(row.line, Err(fault));
                 }
                 self.totals.begin_group();
                 is_outside_table = true;
@@ -199,7 +204,7 @@ impl<'a> OfficeReader<'a> {
     /// None if the row may be a household's.
     fn read_as_total(&self, row: &Row, figure: Option<Figure>) -> Option<Reading> {
         let cents = self.notation.amount(&figure?).ok()?.cents();
-        match self.totals.read(row, cents, &self.columns, self.sheet.own_currency) {
+        match self.totals.read(row, cents, &self.columns) {
             Reading::MaybeHousehold => None,
             total => Some(total),
         }
@@ -211,8 +216,7 @@ impl<'a> OfficeReader<'a> {
         let in_columns =
             Vec::from_iter(self.columns.currencies.iter().map(|column| currency::plain(row.cell(*column))));
         let has_other_word = !beside_amount.is_empty() && !currency::is_known(beside_amount, own);
-        let has_other_unit =
-            self.columns.unit == Unit::Whole && in_columns.iter().any(|it| columns::speaks_of_cents(it));
+        let has_other_unit = in_columns.iter().any(|it| self.columns.is_other_unit(it));
         if has_other_word || has_other_unit {
             return Err(Fault::AmbiguousAmount);
         }
@@ -236,13 +240,36 @@ impl<'a> OfficeReader<'a> {
         Ok(())
     }
 
+    /// A total or a row of tags pays nobody, but may be the only place that names the unit.
+    fn check_units_named_in(&self, row: &Row, cells: impl IntoIterator<Item = usize>) -> Result<(), Fault> {
+        for cell in cells.into_iter().map(|column| row.cell(column)) {
+            if self.columns.is_other_unit(cell) && Figure::parse(cell).is_none() {
+                return Err(Fault::AmbiguousAmount);
+            }
+            let own = self.sheet.own_currency;
+            for label in currency::mentioned_in_any_case(cell, own) {
+                if !currency::agree(self.expected_currency().unwrap_or(label), label) {
+                    return Err(Fault::ForeignCurrency);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// That of the books, or else the first that the file has named.
+    fn expected_currency(&self) -> Option<&str> {
+        match self.sheet.own_currency {
+            "" => self.currencies.first().map(|(label, _)| label.as_str()),
+            own => Some(own),
+        }
+    }
+
     /// Whether a cell that is not read, such as a remark, names another currency than the books or the file do.
     fn mentions_other_currency(&self, row: &Row) -> bool {
         let own = self.sheet.own_currency;
-        let expected = if own.is_empty() { self.currencies.first().map_or("", |(label, _)| label) } else { own };
         let unread = (0..row.cells.len()).filter(|column| !self.columns.is_read(*column));
         let mut labels = unread.flat_map(|column| currency::mentioned(row.cell(column), own));
-        labels.any(|label| expected.is_empty() || !currency::agree(expected, label))
+        labels.any(|label| self.expected_currency().is_none_or(|expected| !currency::agree(expected, label)))
     }
 
     fn finish(self, file: &mut GrantFile) {

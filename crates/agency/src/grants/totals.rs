@@ -3,8 +3,8 @@
 //! Invariant: a row is skipped as a total only if it adds up, and has nothing that could name a household. A word such as
 //! "total" is not enough, since it may be a household's name or its flood damage.
 
+use super::amounts::Figure;
 use super::columns::{self, Columns};
-use super::currency;
 use super::sheet::Row;
 
 const TOTAL_WORDS: &[&str] = &[
@@ -60,11 +60,11 @@ impl Totals {
         self.since_last_total = Sum::default();
     }
 
-    pub fn read(&self, row: &Row, cents: u64, columns: &Columns, own_currency: &str) -> Reading {
+    pub fn read(&self, row: &Row, cents: u64, columns: &Columns) -> Reading {
         let sums = [&self.all, &self.since_last_total];
         let mut matching = sums.into_iter().filter(|sum| sum.cents == cents);
         let mut others = Vec::from_iter((0..row.cells.len()).filter(|at| *at != columns.amount));
-        others.retain(|at| !row.cell(*at).is_empty() && !currency::is_label(row.cell(*at), own_currency));
+        others.retain(|at| !row.cell(*at).is_empty() && !columns.currencies.contains(at));
         let Some(label) = others.iter().copied().find(|at| is_label(row.cell(*at))) else {
             // The "sum" of one row may be a second row that has lost its address.
             let is_bare_sum = others.is_empty() && matching.any(|sum| sum.rows > 1);
@@ -76,7 +76,7 @@ impl Totals {
         let mut reading = if is_plain { Reading::WrongTotal } else { Reading::MaybeHousehold };
         for sum in matching {
             let has_only_sums = others.iter().all(|at| *at > label && sum.is_summed_by(row, *at));
-            if label == columns.payee || (has_only_sums && !self.may_be_detail(row, label, sum)) {
+            if label == columns.payee || (has_only_sums && !may_be_detail(row, label, sum, columns)) {
                 return Reading::Total;
             }
             reading = Reading::MaybeHousehold;
@@ -87,15 +87,6 @@ impl Totals {
     /// Whether a cell repeats the one above it, as the village of a subtotal does, or is a second label.
     fn names_group(&self, row: &Row, column: usize) -> bool {
         is_label(row.cell(column)) || self.last_row.as_ref().is_some_and(|last| last.cell(column) == row.cell(column))
-    }
-
-    /// With one row above it, any second row of a flat grant adds up. It is then told apart only by the cells that it leaves empty.
-    fn may_be_detail(&self, row: &Row, label: usize, sum: &Sum) -> bool {
-        let Some(last) = &self.last_row else { return false };
-        let words = columns::words(row.cell(label));
-        let is_name = columns::has_any(&words, NAME_LIKE_WORDS);
-        let has_same_shape = row.filled().count() + 1 >= last.filled().count() && row.filled().count() > 2;
-        sum.rows == 1 && (is_name || (has_same_shape && !words.concat().starts_with("sub")))
     }
 }
 
@@ -115,7 +106,7 @@ impl Sum {
         match first_word.parse::<u64>() {
             Ok(number) => number == self.rows || Some(&number) == self.columns.get(column),
             // A sum of fees, which no household is known by.
-            Err(_) => first_word.contains(['.', ',']) && super::amounts::Figure::parse(row.cell(column)).is_some(),
+            Err(_) => has_two_decimals(first_word) && Figure::parse(row.cell(column)).is_some(),
         }
     }
 }
@@ -123,4 +114,17 @@ impl Sum {
 fn is_label(cell: &str) -> bool {
     let words = columns::words(cell);
     columns::has_any(&words, TOTAL_WORDS) || (words.len() == 1 && columns::has_any(&words, NAME_LIKE_WORDS))
+}
+
+/// With one row above it, any second row of a flat grant adds up. So its label must then stand alone, or say "subtotal".
+fn may_be_detail(row: &Row, label: usize, sum: &Sum, columns: &Columns) -> bool {
+    let words = columns::words(row.cell(label));
+    let is_subtotal = words.concat().starts_with("subtotal") || words.concat().starts_with("soustotal");
+    let is_other = |at: &usize| ![label, columns.amount].contains(at) && !columns.currencies.contains(at);
+    let stands_alone = (0..row.cells.len()).filter(is_other).all(|at| row.cell(at).is_empty());
+    sum.rows == 1 && (columns::has_any(&words, NAME_LIKE_WORDS) || !(stands_alone || is_subtotal))
+}
+
+fn has_two_decimals(number: &str) -> bool {
+    number.rsplit_once(['.', ',']).is_some_and(|(_, decimals)| decimals.len() == 2)
 }

@@ -47,6 +47,8 @@ pub enum GatewayMessage {
         list: Vec<(Address, u32)>,
         /// With the list, its certificate, if it is a certified node.
         certificate: Option<NodeCertificate>,
+        /// See [`GatewayAnswer::is_caught_up`].
+        is_caught_up: bool,
     },
     /// From the ledger: checkpoints up to this number may cross you on a circuit. Answer for it from now on.
     Record(u64),

@@ -42,6 +42,8 @@ pub struct GatewayAnswer {
     pub list: GatewayList,
     /// Whether it has shown a node's certificate from the agency.
     pub is_certified: bool,
+    /// Whether its folder is as old as the network, or has caught up from one that is.
+    pub is_caught_up: bool,
 }
 
 /// The state of that exchange on one link.
@@ -125,10 +127,11 @@ impl<D: Disk> Node<D> {
             GatewayMessage::Recorded(number) if number > link.recorded => {
                 (link.recorded, link.record_asked_at) = (number, None);
             }
-            GatewayMessage::Held { highest, list, certificate } if is_listening => {
+            GatewayMessage::Held { highest, list, certificate, is_caught_up } if is_listening => {
                 let answer = link.answer.get_or_insert_default();
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
+                answer.is_caught_up |= is_caught_up;
                 answer.is_certified |= certificate.is_some_and(|it| it.is_signed_for(self.role.network(), &address));
             }
             GatewayMessage::KeptRoster(roster) if !link.has_shown_roster && !peer.is_circuit() => {
@@ -179,7 +182,8 @@ impl<D: Disk> Node<D> {
         let roster = full.roster_for_gateways();
         for (&peer, neighbour) in cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
             let link = &mut neighbour.gateway;
-            if link.told != report.gateways {
+            // A gateway's list shows that it has met a ledger that knew the past.
+            if link.told != report.gateways && !report.may_be_restored {
                 let news = news(&link.told, &report.gateways);
                 due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
                 link.told.clone_from(&report.gateways);
@@ -244,7 +248,7 @@ impl<D: Disk> Node<D> {
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
             let certificate = if with_list { self.full().and_then(Full::certificate) } else { None };
-            cx.send(peer, GatewayMessage::Held { highest, list, certificate });
+            cx.send(peer, GatewayMessage::Held { highest, list, certificate, is_caught_up: self.role.is_caught_up() });
         }
     }
 

@@ -79,7 +79,6 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
     let enrolment = Some(network.enrol(&agency, None, agency.public()));
     KeyFile::new(&Identity { key: agency, enrolment }, passphrase.as_deref()).create(&dir.join("agency.key"))?;
     limit_copy::mark_default(&dir.join("agency.key"))?;
-    kestrel_node::unused_key::mark_no_notaries(&dir.join("agency.key"))?;
     KeyFile::new(&Identity { key: ledger, enrolment: None }, passphrase.as_deref()).create(&dir.join("ledger.key"))?;
     // Nothing has happened yet, so this folder lacks nothing. Every other must catch up from one that has.
     let mut log = Log::open(&mut Folder::create(&dir.join("agency"))?, &network)?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Network;
 use kestrel_ledger::{Member, Notary, Roster, RosterFile, Rosters, SqliteStore};
-use kestrel_node::{files, unused_key};
+use kestrel_node::files;
 use kestrel_store::Folder;
 
 use crate::key;
@@ -60,7 +60,7 @@ pub fn serve(Serve { network, key, data, listen }: &Serve) -> Result<()> {
 }
 
 pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier }: &Appoint) -> Result<()> {
-    let (key_file, copy) = (agency.path(), agencys_copy(agency));
+    let copy = agencys_copy(agency);
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     let in_file = || file.display().to_string();
@@ -77,9 +77,7 @@ pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier 
         earlier.clear();
         forgotten_before = Some(serial);
     }
-    let latest = Roster::sign(&network, &agency, serial, members)?;
-    let is_complete = unused_key::take_no_notaries(key_file) || files.iter().any(|rosters| rosters.is_complete);
-    let rosters = Rosters { latest, earlier, forgotten_before, is_complete };
+    let rosters = Rosters { latest: Roster::sign(&network, &agency, serial, members)?, earlier, forgotten_before };
     files::replace(file, 0o644, rosters.to_json().as_bytes()).with_context(in_file)?;
     if let Err(error) = files::replace(&copy, 0o644, rosters.to_json().as_bytes()) {
         eprintln!("{}: {error}. So write the next roster over {}.", copy.display(), file.display());

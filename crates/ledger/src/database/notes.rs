@@ -15,6 +15,8 @@ pub enum Note {
     Restored,
     /// Notaries have taken over from the gateways as witnesses. The value is their roster's serial number.
     Notaries,
+    /// The serial number of the first roster that this database has seen in force.
+    FirstRoster,
     /// No roster with a lower serial number than the value has an entry that the database lacks. Those served an earlier
     /// ledger key, or have been heard since a later one took over.
     EarliestRoster,
@@ -47,6 +49,7 @@ impl Note {
         match self {
             Self::Restored => ("restored", String::new()),
             Self::Notaries => ("notaries", String::new()),
+            Self::FirstRoster => ("first-roster", String::new()),
             Self::EarliestRoster => ("earliest-roster", String::new()),
             Self::Gateway(address) => ("gateway", address.to_string()),
             Self::Waiting(id) => ("waiting", id.to_string()),
@@ -62,6 +65,7 @@ impl Note {
         let note = match kind {
             "restored" => Some(Self::Restored),
             "notaries" => Some(Self::Notaries),
+            "first-roster" => Some(Self::FirstRoster),
             "earliest-roster" => Some(Self::EarliestRoster),
             "gateway" => subject.parse().ok().map(Self::Gateway),
             "waiting" => subject.parse().ok().map(Self::Waiting),

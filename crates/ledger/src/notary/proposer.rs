@@ -55,6 +55,8 @@ pub(crate) struct LedgerView {
     pub is_behind: bool,
     /// The serial number of the last roster that the database knows to have taken over.
     pub recorded_roster: Option<u64>,
+    /// That of the first. Each later one has taken over from its predecessor.
+    pub first_roster: Option<u64>,
     /// That of the earliest roster that may serve this ledger key.
     pub earliest_roster: Option<u64>,
     /// Whether it has heard its witnesses since it started.
@@ -325,11 +327,6 @@ impl Proposer {
         self.predecessors().into_iter().map(Roster::serial).max()
     }
 
-    /// Whether the operator's file names every roster that the network has had.
-    pub(crate) fn knows_every_roster(&self) -> bool {
-        self.file.is_complete
-    }
-
     /// Whether a later roster than the operator's is in force, so that the operator's changes nothing.
     pub(crate) fn has_outdated_file(&self) -> bool {
         let earliest = self.ledger.and_then(|ledger| ledger.earliest_roster);
@@ -497,8 +494,9 @@ impl Proposer {
             }
             // The first roster has heard the operator's earlier ones, and a late gateway may know of another.
             Some(configuration) => {
-                let first_in_force = configuration.rosters()[0].serial();
-                let is_unknown = |it: &&Roster| it.serial() < first_in_force && !self.file.earlier.contains(it);
+                let first = self.ledger.and_then(|ledger| ledger.first_roster);
+                let first = first.unwrap_or(configuration.rosters()[0].serial());
+                let is_unknown = |it: &&Roster| it.serial() < first && !self.file.earlier.contains(it);
                 (self.remembered.iter().filter(is_unknown).collect(), earliest.max(self.file.forgotten_before))
             }
         };

@@ -48,8 +48,6 @@ pub struct Rosters {
     pub earlier: Vec<Roster>,
     /// The agency has given up the rosters with lower serial numbers than this, even if a gateway remembers one.
     pub forgotten_before: Option<u64>,
-    /// Whether the agency has kept this record ever since it made the network.
-    pub is_complete: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,8 +58,6 @@ struct FileText {
     earlier: Vec<RosterText>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     forgotten_before: Option<u64>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    complete: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,10 +154,10 @@ impl Rosters {
             let roster = Roster(Signed { statement: Appointment { serial, members }, signature: Signature(signature) });
             if roster.is_authentic(network) { Ok(roster) } else { Err(RosterError::NotSigned) }
         };
-        let FileText { latest, earlier, forgotten_before, complete } =
+        let FileText { latest, earlier, forgotten_before } =
             serde_json::from_slice(json).map_err(RosterError::Malformed)?;
         let earlier = earlier.into_iter().map(read).collect::<Result<_, _>>()?;
-        Ok(Self { latest: read(latest)?, earlier, forgotten_before, is_complete: complete })
+        Ok(Self { latest: read(latest)?, earlier, forgotten_before })
     }
 
     /// The text of their file.
@@ -172,12 +168,7 @@ impl Rosters {
             signature: roster.0.signature.0,
         };
         let earlier = self.earlier.iter().map(text).collect();
-        let file = FileText {
-            latest: text(&self.latest),
-            earlier,
-            forgotten_before: self.forgotten_before,
-            complete: self.is_complete,
-        };
+        let file = FileText { latest: text(&self.latest), earlier, forgotten_before: self.forgotten_before };
         serde_json::to_string_pretty(&file).expect("plain data always serialises") + "\n"
     }
 
@@ -189,7 +180,7 @@ impl Rosters {
 
 impl From<Roster> for Rosters {
     fn from(latest: Roster) -> Self {
-        Self { latest, earlier: Vec::new(), forgotten_before: None, is_complete: false }
+        Self { latest, earlier: Vec::new(), forgotten_before: None }
     }
 }
 

@@ -258,7 +258,7 @@ pub fn rare_messages() -> Vec<Message> {
         GatewayMessage::Ask { with_list: true },
         GatewayMessage::Record(u64::MAX),
         GatewayMessage::Recorded(u64::MAX),
-        GatewayMessage::Held { highest: u64::MAX, list, certificate: None },
+        GatewayMessage::Held { highest: u64::MAX, list, certificate: None, is_caught_up: true },
         GatewayMessage::KeptRoster(Some(kestrel_node::EncodedRoster { serial: u64::MAX, bytes: vec![0; 300] })),
     ];
     let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_node::Lane::Urgent });

@@ -231,8 +231,8 @@ impl<D: Disk> Node<D> {
         ledger.departed_gateways.forget_listed(&ledger.report.gateways);
         let SettlementReport { state, is_caught_up, confirmed_questions, .. } = ledger.report;
         full.serving.head_queries.confirm(confirmed_questions);
-        // An empty database looks whole until the notaries have been heard.
-        let is_caught_up = is_caught_up && !ledger.report.awaits_notaries();
+        // An empty database looks whole until its witnesses have been heard.
+        let is_caught_up = is_caught_up && !ledger.report.awaits_notaries() && !ledger.report.awaits_any_gateway;
         ledger.has_read_database |= is_caught_up || matches!(state, SettlementState::Equivocation(_));
         if is_caught_up {
             full.lattice.store_mut().set_caught_up(true);
