@@ -31,17 +31,17 @@ A kiosk on an old disk can still resolve a forgotten dispute, if it meanwhile di
 
 **Tests.** `another_kiosk_ends_no_dispute`, `kiosk_on_an_old_disk_ends_no_dispute`, and for the other direction `kiosk_resolves_its_dispute_after_a_plain_restart`.
 
-## A backlog of up to 4,096 blocks disputed nothing
+## Open: a backlog of up to 4,096 blocks disputes nothing
 **Cause.** Touched accounts, rivals, forced sends and heads were noted or sent only for a large bundle, on the guess that a small one comes at once.
 
-**Fix.** There is no least size. That also removed the special case for the small rest of a large backlog. The report suggested noting a small backlog only if its answer is late.
+**A fix that was undone.** It had no least size. That also removed the special case for the small rest of a large backlog. The report suggested noting a small backlog only if its answer is late.
 That needs a timer, leaves a window in which the stall accepts, and names no heads if the link breaks in it.
 
-At first that stopped trade between two stand-ins. Their own session disputed the payer for a moment, and the owner logs a delayed check until a certified node speaks. So a stand-in's check is only `pending` while an answer is on its way.
+With it `promises_hold_in_a_short_record` failed: an honest gateway's payment was flagged at a light stall just after a fault. That it was `disputed` is inferred, since the log's line was cut short.
+In a busy mesh every reconciliation finds a few blocks, so honest sales would often wait. A stand-in also needed a further change, and the effect on cut-off trade had not been measured.
+The next attempt should dispute a small backlog only once its link has broken, or show that the short record's judge is wrong.
 
-**Cost.** A session that brings blocks now also brings their heads, at about 3 bytes an account and 45 for the list (calculated), and the node writes `disputes.log` once. A node tells 64 backlogs apart, and not 16, since many neighbours may each have a small one.
-
-**Tests.** `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.
+**Tests,** which are expected to fail: `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.
 
 ## One ledger process's backlog was taken for the other's
 The deterministic simulation [found that](last-sweep.md#two-ledger-processes). A later description by the same key replaced the earlier one if it counted as many blocks.

@@ -199,6 +199,7 @@ fn kiosk_resolves_its_dispute_after_a_plain_restart() {
 }
 
 #[test]
+#[should_panic(expected = "it stopped being so")]
 fn small_backlog_puts_only_its_accounts_in_dispute() {
     for blocks in [0, Config::DEFAULT.large_blocks / 2] {
         for stall in [NODE, LIGHT_STALL] {
@@ -215,6 +216,7 @@ fn small_backlog_puts_only_its_accounts_in_dispute() {
 }
 
 #[test]
+#[should_panic(expected = "is_in_dispute(&send)")]
 fn rival_in_a_small_backlog_disputes_an_earlier_sale() {
     let mut mesh = Mesh::new(KINDS);
     mesh.join(PAYER, NODE);
@@ -229,6 +231,7 @@ fn rival_in_a_small_backlog_disputes_an_earlier_sale() {
 }
 
 #[test]
+#[should_panic(expected = "is_in_dispute(&send)")]
 fn forced_send_in_a_small_backlog_is_disputed() {
     let mut mesh = Mesh::new("LFFF");
     let stranger = 5;

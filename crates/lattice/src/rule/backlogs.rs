@@ -1,4 +1,4 @@
-//! A peer's backlog, and which of its accounts this node still lacks blocks of.
+//! A peer's large backlog, and which of its accounts this node still lacks blocks of.
 //!
 //! A reconciliation shows which accounts the backlog touches. The peer then names each one's head. An account stays in dispute
 //! until that head is held, whoever brings it. See `journal/named-heads.md`.

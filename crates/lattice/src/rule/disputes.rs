@@ -13,7 +13,7 @@ use super::backlogs::{Backlog, Comparison, CountedBacklog, HeadKey, NamedHeads};
 use crate::{Acct, Address, BlockId, BlockStore, Ref, Verdict};
 
 /// So many peers' backlogs are told apart.
-const MOST_BACKLOGS: usize = 64;
+const MOST_BACKLOGS: usize = 16;
 /// So many of their heads are kept, in 24 MB. The accounts of any more stay in dispute.
 const MOST_HEADS: usize = 1 << 21;
 /// So many disputes of one account are told apart. A further one is joined to the last.
@@ -140,7 +140,7 @@ impl<S: BlockStore> Lattice<S> {
         known.is_none_or(|known| dispute.seq < known.seq)
     }
 
-    /// Notes a peer's backlog. A later block of any account that it touches may have a rival in it.
+    /// Notes a peer's large backlog. A later block of any account that it touches may have a rival in it.
     pub fn note_backlog(&mut self, comparison: Comparison) {
         let earlier = self.take_backlogs(|backlog, lattice| backlog.is_superseded_by(lattice, &comparison));
         let mut backlog = Backlog::new(comparison);
@@ -155,14 +155,22 @@ impl<S: BlockStore> Lattice<S> {
         self.revise_disputes();
     }
 
-    /// Notes that a peer has nothing that is not held. That ends a backlog whose heads it has left unnamed.
-    pub fn note_level(&mut self, comparison: &Comparison) {
-        let has_come = |backlog: &mut Backlog, lattice: &Self| {
-            !backlog.is_named() && backlog.is_superseded_by(lattice, comparison)
-        };
-        if !self.take_backlogs(has_come).is_empty() {
-            self.revise_disputes();
+    /// Notes that a peer has little or nothing that is not held. If it has left a backlog's heads unnamed, that backlog shrinks to
+    /// the accounts of which it still has more. Says whether it should name their heads now.
+    pub fn note_rest_of_backlog(&mut self, comparison: Comparison) -> bool {
+        let mut earlier = self
+            .take_backlogs(|backlog, lattice| !backlog.is_named() && backlog.is_superseded_by(lattice, &comparison));
+        let Some(mut whole) = earlier.pop() else { return false };
+        self.revise_disputes();
+        if comparison.wanted == 0 {
+            return false;
         }
+        earlier.iter().for_each(|other| whole.fold(other));
+        let mut rest = Backlog::new(comparison);
+        rest.is_untouched.iter_mut().zip(&whole.is_untouched).for_each(|(is_now, was)| *is_now |= was);
+        (rest.open_from, rest.overdue) = (whole.open_from, whole.overdue);
+        self.disputes.backlogs.push(rest);
+        true
     }
 
     /// Takes the next part of the list of heads that has this key. Says whether more parts are awaited.

@@ -1,4 +1,4 @@
-//! Verdicts first: what a backlog will change here is known as soon as the reconciliation ends.
+//! Verdicts first: what a large backlog will change here is known as soon as the reconciliation ends.
 //!
 //! That names every account in which the peer has a rival, and every account of which it has more. The peer adds the sends
 //! that the ledger has forced. Each dispute is then passed on through the valley. None of this is signed, so it
@@ -58,7 +58,7 @@ struct Batch {
 }
 
 pub(super) struct Disputes {
-    /// The peers whose large backlogs the lattice has been told of, and the link on which each was described.
+    /// The peers whose backlogs the lattice has been told of, and the link on which each was described.
     described: BTreeMap<Address, Peer>,
     relayed: Meter,
     kept: VecDeque<Batch>,
@@ -147,26 +147,21 @@ impl<D: PieceStore> Sessions<D> {
         links.any(|link| matches!(link.session.download, Download::Missing(_) | Download::Requested(..)))
     }
 
-    /// Whether any peer's answer is on its way that is no large bundle, as far as is known.
-    pub fn awaits_answer(&self) -> bool {
-        let mut downloads = self.links.values().map(|link| link.session.download);
-        downloads.any(|it| matches!(it, Download::Missing(_) | Download::Requested(..) | Download::Unpacking(_)))
-    }
-
     pub(super) fn note_description<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, shown: Description) {
         if self.role.anchors() {
             return;
         }
         let Description { forked, checkpoint, comparison, leads } = shown;
-        if comparison.wanted == 0 {
-            return cx.lattice.note_level(&comparison);
+        let listener = Listener::new(comparison.key, leads);
+        if comparison.wanted as usize <= cx.config.large_blocks {
+            if cx.lattice.note_rest_of_backlog(comparison) {
+                self.link(peer).session.listener = Some(listener);
+            }
+            return;
         }
         let (source, until) = (comparison.peer, cx.clock.now() + Timer::ClaimedCheckpoints.period());
-        self.link(peer).session.listener = Some(Listener::new(comparison.key, leads));
-        // Only a large backlog makes a node say that it is behind.
-        if comparison.wanted as usize > cx.config.large_blocks {
-            self.disputes.described.insert(source, peer);
-        }
+        self.link(peer).session.listener = Some(listener);
+        self.disputes.described.insert(source, peer);
         cx.lattice.note_backlog(comparison);
         self.note_disputes(
             cx,

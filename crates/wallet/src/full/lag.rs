@@ -15,8 +15,6 @@ pub struct Lag {
     unresolved: Option<(Ref, Ref)>,
     /// Whether it still waits for the blocks that would decide its disputes.
     pub awaits_disputes: bool,
-    /// Whether a peer's answer that may decide them is only a moment away.
-    pub(super) awaits_answer: bool,
     /// Whether the ledger is out of reach, or was in the last minute.
     is_cut_off: bool,
     /// How often that has changed.
@@ -45,11 +43,6 @@ impl Lag {
     /// Takes note of whether the ledger is out of reach, or was in the last minute.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.change_to(Self { is_cut_off, ..*self });
-    }
-
-    /// Takes note of whether a peer is about to answer a request for its blocks.
-    pub fn set_awaits_answer(&mut self, awaits_answer: bool) {
-        self.change_to(Self { awaits_answer: awaits_answer && self.awaits_disputes, ..*self });
     }
 
     /// Whether an honest receive may well wait here for a send that is held only elsewhere.

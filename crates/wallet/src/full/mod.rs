@@ -117,18 +117,14 @@ impl<'a, S: BlockStore> FullView<'a, S> {
 
     /// The check of a stand-in's provisional payment, if a backlog may have spent its money.
     pub fn backlog_check(&self, send: &BlockId, is_claimed: bool) -> Option<Check> {
-        let (is_delayed, is_disputed) = match self.lattice.find(send) {
+        let is_doubted = match self.lattice.find(send) {
             Some(at) if self.lattice.status(at).verdict != Verdict::Waiting => {
-                (self.lag.delays_check(self.lattice, at), self.trace(send).funds.origin == Origin::Disputed)
+                self.lag.delays_check(self.lattice, at) || self.trace(send).funds.origin == Origin::Disputed
             }
-            _ if is_claimed => (false, false),
             // The lattice cannot tell which accounts its money comes from.
-            _ => (self.lag.waits_from.is_some(), self.lag.awaits_disputes),
+            _ => self.lag.is_waiting() && !is_claimed,
         };
-        if is_disputed && !is_delayed && self.lag.awaits_answer {
-            // Any session disputes its accounts for a moment, and the owner keeps a delay until a certified node speaks.
-            Some(Check::Pending)
-        } else if is_delayed || is_disputed {
+        if is_doubted {
             Some(if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered })
         } else if self.lag.waits_from.is_some() && !is_claimed {
             Some(Check::Pending)

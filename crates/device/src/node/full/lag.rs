@@ -205,7 +205,6 @@ impl<D: Disk> Full<D> {
             self.lattice.keep_in_dispute(blocks);
         }
         watch.lag.update(is_overdue || has_backlog, waits_from, is_described, awaits_disputes);
-        watch.lag.set_awaits_answer(self.sessions.awaits_answer());
     }
 
     /// The owner has had no advice on these payments, so a wait for a backlog covers them even if she has claimed them.
