@@ -39,9 +39,13 @@ That needs a timer, leaves a window in which the stall accepts, and names no hea
 
 With it `promises_hold_in_a_short_record` failed: an honest gateway's payment was flagged at a light stall just after a fault. That it was `disputed` is inferred, since the log's line was cut short.
 In a busy mesh every reconciliation finds a few blocks, so honest sales would often wait. A stand-in also needed a further change, and the effect on cut-off trade had not been measured.
+A tester of the change also found that a passer-by's small backlog used up the node's one budget of 30 minutes, after which it took no dispute at all (`later_disputes.py`).
 The next attempt should dispute a small backlog only once its link has broken, or show that the short record's judge is wrong.
 
 **Tests,** which are expected to fail: `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.
+
+## Open: a disputed payer's next sale
+The same tester found that a light stall's dispute covers only that send and the sources asked about (`light/src/wallet/opinion.rs`). With the kiosk out of reach, the payer's next sale is accepted. No cure was tried.
 
 ## One ledger process's backlog was taken for the other's
 The deterministic simulation [found that](last-sweep.md#two-ledger-processes). A later description by the same key replaced the earlier one if it counted as many blocks.

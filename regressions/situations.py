@@ -24,7 +24,7 @@ def stolen_phone_keeps_its_money(binary, trigger):
             carry_list(office)
             [doubtful] = done(office, "GET households").json()["doubtful"]
             need(lambda: office.balance("new", at="agency") == 0, "new account at the agency")
-            done(office, "POST closings", {"account": doubtful["twin"]["address"], "heir": new})
+            done(office, "POST closings", {"account": doubtful["twin"]["address"], "heir": new, "same_household": True})
             need(lambda: office.get("old", "wallet")["standing"] == "closed", "closing on the stolen phone")
             assert office.run("pay", new, 1, "--data", "old").returncode != 0
         office.grant(["old"], 5000, "June food", "--even-if-repeated")

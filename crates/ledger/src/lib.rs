@@ -39,8 +39,9 @@ mod witnesses;
 mod write_off;
 
 pub use database::{
-    Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
-    back_up_range, create, create_replacement, gateways, has_notaries, open, restore, restore_folder, restore_postgres,
+    BEGAN_EMPTY, Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip,
+    back_up, back_up_range, create, create_replacement, gateways, has_notaries, open, restore, restore_folder,
+    restore_postgres,
 };
 pub use decisions::InheritedDecisions;
 pub use driver::run;

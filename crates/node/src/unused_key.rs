@@ -40,7 +40,16 @@ pub(crate) fn take_forged(key_file: &Path) -> bool {
 
 /// Whether the marker shows that the key is unused.
 pub(crate) fn is_marked(key_file: &Path) -> bool {
-    let Ok(marker) = files::beside_key(key_file, ".unused") else { return false };
+    has_marker(key_file, ".unused")
+}
+
+/// Whether `kestrel forge` has made the key, and it has never run a node.
+pub fn is_forged(key_file: &Path) -> bool {
+    has_marker(key_file, ".forged")
+}
+
+fn has_marker(key_file: &Path, suffix: &str) -> bool {
+    let Ok(marker) = files::beside_key(key_file, suffix) else { return false };
     matches!((fs::read_to_string(marker), fingerprint(key_file)), (Ok(recorded), Ok(actual)) if recorded == actual)
 }
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Database, DatabaseError, Postgres, Replication, Settings, Sqlite, Survey};
-use kestrel_node::files;
+use kestrel_ledger::{BEGAN_EMPTY, Database, DatabaseError, Note, Postgres, Replication, Settings, Sqlite, Survey};
+use kestrel_node::{files, unused_key};
 use kestrel_store::Folder;
 
 use crate::node::DeviceArgs;
@@ -163,6 +163,12 @@ pub fn run(args: Args) -> Result<()> {
         "this ledger key has replaced an earlier one, and has no voucher, so no gateway would link to it. Give what \
          `kestrel key public` prints to `kestrel enrol` at the agency's node or a kiosk, and its answer to `kestrel key accept`"
     );
+    // A forged network has no folder of the agency's to show that it is new, but its ledger has never run.
+    if config.key_file.as_deref().is_some_and(unused_key::is_forged)
+        && database.notes()?.get(&Note::Restored) == Some(&BEGAN_EMPTY)
+    {
+        database.write_notes(&[(Note::Restored, None)].into())?;
+    }
     if is_shared {
         make_reset_salt(&config.data).with_context(|| config.data.display().to_string())?;
     }

@@ -1,10 +1,9 @@
 // The accounts whose provisional money stalls are warned of.
 
-import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, t } from "../common/text.js";
-import { card, personLink, table } from "./parts.js";
+import { card, listed, personLink, table } from "./parts.js";
 
 /** @typedef {{ address: string, standing: string }} Standing */
 
@@ -14,7 +13,10 @@ import { card, personLink, table } from "./parts.js";
  */
 export function standingsCard(watch) {
   const list = h("div.stack");
-  watch(async () => show(list, flaggedAccounts(await call("standings"))));
+  watch(async () => {
+    const page = await listed("standings");
+    show(list, page && flaggedAccounts(/** @type {Parameters<typeof flaggedAccounts>[0]} */ (page)));
+  });
   return card("standings", t("standings"), list);
 }
 
