@@ -30,9 +30,9 @@ class Valleys(Mesh):
         def backlog(strangers: range, payments: int) -> list[tuple[int, ...]]:
             return [(*dice.sample(strangers, 2), dice.randrange(1, 10**12)) for _ in range(payments)]
 
-        funds = [(0, key, grants.get(name, GRANT)) for name, key in keys.items()]
-        sides: dict[str, list[tuple[int, int, int]]] = {
-            "all": funds + [(0, key, 10**15) for key in range(20, 300)],
+        funds: list[tuple[int, ...]] = [(0, key, grants.get(name, GRANT)) for name, key in keys.items()]
+        sides: dict[str, list[tuple[int, ...]]] = {
+            "all": [*funds, *((0, key, 10**15) for key in range(20, 300))],
             "a": backlog(range(20, 160), FEW),
             "b": [*backlog(range(160, 300), MORE), (keys["p"], 160, GRANT)],
         }

@@ -97,7 +97,8 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     let most = Vec::from_iter(std::iter::repeat_n(&stall, 200));
     assert_eq!(api.post("names", json!({ "addresses": most }), 200)[&stall]["name"], "Badr");
     api.post("erasures", json!({ "accounts": [stall, address] }), 404);
-    assert_eq!(api.post("erasures", json!({ "accounts": most }), 200)["erased"], 1);
+    assert_eq!(api.post("erasures", json!({ "accounts": most }), 422)["code"], "money-left");
+    assert_eq!(api.post("erasures", json!({ "accounts": most, "even_if_money_left": true }), 200)["erased"], 1);
     assert_eq!(api.get("erasures", 200)["kiosks"][0]["address"], address);
 
     examine_periods(&mut api, &town);
