@@ -20,8 +20,8 @@ const KINDS: [&str; 4] = ["LGFFF", "LGlll", "LGlFF", "LGFll"];
 /// Stands for the day that a wallet runs before its requests offer the day.
 const WARM_UP_SECONDS: u64 = 200;
 
-/// A village that has been cut off for so long, in which each payer has paid the stall one cent.
-fn village(kinds: &str) -> Mesh {
+/// A village that has been cut off for so long, in which nobody has paid yet.
+fn new_village(kinds: &str) -> Mesh {
     let mut mesh = Mesh::new(kinds);
     for node in [STALL, PAYERS[0], PAYERS[1]] {
         mesh.configure(node, Config { offer_day_after: Duration::from_secs(WARM_UP_SECONDS), ..Config::DEFAULT });
@@ -30,6 +30,12 @@ fn village(kinds: &str) -> Mesh {
     mesh.wait(5);
     assert_eq!(mesh[STALL].day_to_offer(), None, "a lost disk may have offered the day of the start");
     mesh.wait(WARM_UP_SECONDS);
+    mesh
+}
+
+/// The same, once each payer has paid the stall one cent.
+fn village(kinds: &str) -> Mesh {
+    let mut mesh = new_village(kinds);
     mesh.pay(PAYERS[0], PAYERS[1], 2);
     mesh.pay(PAYERS[1], PAYERS[0], 2);
     mesh.wait(3);
@@ -93,6 +99,19 @@ fn is_claimed_at_ledger(mesh: &Mesh, send: &BlockId) -> bool {
 
 fn reach_ledger(mesh: &mut Mesh) {
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
+}
+
+#[test]
+fn the_first_send_after_a_start_is_exact_though_the_day_is_offered() {
+    for kinds in KINDS {
+        let mut mesh = new_village(kinds);
+        for payer in PAYERS {
+            assert_eq!(mesh[STALL].day_to_offer(), Some(Day::of(MINUTE)), "{kinds}");
+            let first = buy(&mut mesh, payer, 1);
+            assert_eq!(row(&mut mesh, STALL, &first).minute, Some(MINUTE), "{kinds}");
+            assert!(mesh.is_claimed(STALL, &first), "{kinds}");
+        }
+    }
 }
 
 #[test]
