@@ -31,7 +31,7 @@ Both kinds of wallet, the payer's question, contests and compensation read it. T
 So tags decide if there are any, a contest goes by the notes' requests, and otherwise the question says how many waivers it has counted. The payer knows whether she paid cash.
 
 **A waiver has no place in the payer's chain.** Putting it after all winners would make it a rival of every later loser at that price, and give a cheat a free discharge on each new branch for ever.
-It takes its loser's sequence number. So a branch that forks after that number cannot be discharged for it.
+It takes its loser's sequence number. A discharge names it by that, but it counts only from its loser's fork: see [the second reading](#a-second-reading).
 
 **The guess also shrank the payee's deficit** when the retry came. We first meant to keep it for that alone. But no device shows both a loser and a winner since its fork as applied,
 so any such winner may shrink the deficit, once, whatever it was for. That needs no match at all.
@@ -53,4 +53,38 @@ We first added those events to the large random economies. In 60 of them no refu
 ## What remains
 A stall takes cash and waives a loser whose retry has bounced, before the payer has discharged it. The retry is then still owed, and her page shows that. Nothing tells her wallet that the two are one order. 
 The sweep found a second form, which depends on the order of two hashes. With no tags an order loses on two branches, one loser's repayment bounces, and she waives the other. The bounced one is topped up, so she is paid twice.
-`a_waiver_ends_an_order_whose_retry_is_not_yet_known` has the cases of both, and is expected to fail. No cure was tried. The payer's wallet could hold such a top-up until her question is answered.
+`a_waiver_ends_an_order_whose_retry_is_not_yet_known` and `a_waiver_ends_an_order_whose_other_loser_has_a_bounced_repayment` have their cases, and are expected to fail. No cure was tried. The payer's wallet could hold such a top-up until her question is answered.
+
+## A second reading
+An independent test of these fixes, on real processes, found two regressions and two gaps.
+
+### Waiving the rest of a debt cancelled a repayment that bounced later
+A stall was shown 20.00 owed of 30.00, took that in cash, and waived it. The 10.00 had been repaid from provisional money, which then lost, and she never got it.
+**Cause.** A waiver ends the whole order, with the substitutes that counted as paid when she signed.
+**Fix.** Her wallet refuses the waiver (`repayment-not-final`) while something is repaid, and a payment to her that may be a repayment or the retry is provisional.
+A waiver that says its cents would be better, but is a new format. Sparing the substitutes that she had claimed before the waiver is wrong: if one has bounced by then, she takes cash for all, and is paid twice.
+**Tests.** `the_rest_of_a_debt_is_waived_only_once_its_repaid_part_is_final`, and `waiver_of_the_rest…` in `regressions/waivers.py`. As reported, those two needed the waiver to be signed at once.
+Now the stall takes cash only if it is, must have 30.00 in all either way, and in the control must be able to waive once the part is final.
+**Cost.** A cut-off stall must come back to waive such a debt. If she has taken the cash already, the payer's wallet may repay the rest meanwhile, as it could before a waiver was final.
+**Left, by reading.** A light stall goes by the payments that she holds. If only a node's statement has told her of the repayment, nothing is refused.
+
+### Last week's waiver counted as paid since a later purchase
+With no tags, a solvent payer was asked about a new loser, where her wallet should have repaid it. Her "No" left the stall with nothing.
+**Cause.** A waiver was dated by its loser's sequence number, which on a dead branch can be beyond a later fork.
+**Fix.** It is a rival only of losers that fork no later than its own. A branch that knew of the loss has the winner at that fork, so it forks later. The number in a discharge is unchanged.
+**Tests.** `last_weeks_waiver…` in `regressions/waivers.py`, and the model's `a_waiver_pays_no_order_of_a_later_fork`, on which the Rust must agree.
+**Cost.** An order that loses again on a later fork is repaid though its first send is waived, even with tags. That was so for a fork after the waived send, and is now so for any after that send's fork, as before waivers counted as payments.
+
+### A restarted full wallet called a refunded request paid
+**Cause.** A full node knows refunds only once it has listed its history, and an order did not wait for that.
+**Fix.** An order that is refused for a request's earlier payments reviews the history, and is tried once more. Other orders cost what they did.
+**Test.** `restarted_full_wallet_calls_a_refunded_request_paid`.
+
+### Open: a retry that its payer has discharged is "Hand it over" again
+A served payment names no request, and loses to its retry. The stall knows a retry only by its note or by her own discharge, and seeks no seal once the payer has discharged the loser.
+The payer's discharge names the retry, but a light stall would need that in her statement, which is a change of format. No cure was tried.
+`retry_that_its_payer_has_discharged_is_handed_over_again` and `discharged_retry_is_handed_over_again_by_a_full_stall` are expected to fail.
+
+### Two tests had become weaker
+One expected failure had both forms of [what remains](#what-remains), and stopped at its first panic, so the form that pays twice never ran. Each form now has a test, which runs all its cases and allows only its own symptom.
+`batches.rs` no longer checked that the first send after a start is exact when the day is offered. That has a test of its own now.

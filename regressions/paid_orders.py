@@ -117,5 +117,67 @@ def short_refund_is_counted_as_paid_and_cannot_be_repeated(binary: Path, trigger
         )
 
 
+def retry_a_served_payment(binary: Path, trigger: bool, s: str) -> tuple[bool, str]:
+    with running(binary, f"p-{s} p'-G {s}-G p-G", off="p'") as mesh:
+        payer, new_phone, stall = mesh[f"p p' {s}"]
+        mesh.cut(f"p-G {s}-G")
+        mesh.pass_hours(2)
+        more = {}
+        if not trigger:
+            stall.ask("requests/rice?amount=900&will_serve=true", method="PUT")
+            code = {"text": stall.call("request?key=rice&amount=900")["text"]}
+            more = {"request": payer.call("request/read", code)["request"]}
+        first = payer.pay(stall, 900, "order", **more)
+        assert stall.advice(first, 120)["advice"] == "accept"
+        assert serve(stall, f"history/{first}", "one") == {"advice": "accept", "earlier": None}
+        payer.kill()
+        mesh.pass_hours(1)
+        new_phone.start()
+        new_phone.ready()
+        retry = new_phone.pay(stall, 900, "order", **more)
+        new_phone.see_final(retry)
+        mesh.heal(f"{s}-G")
+        stall.see_final(retry)
+        need(lambda: stall.entry(first).get("loss") == "settled", "discharge")
+        time.sleep(70)
+        told, money = serve(stall, f"history/{retry}", "two"), stall.money()
+        seen = f"70 s after the discharge a second screen is told {told}. She has been paid {money['final'] - GRANT}"
+        return told["advice"] != "accept" or bool(told["earlier"]), seen
+
+
+@case
+def retry_that_its_payer_has_discharged_is_handed_over_again(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off stall serves a payment, which with the trigger names no request. The customer's new phone retries that
+    order in town, where it wins, and discharges the loser. A second screen then opens the retry."""
+    return retry_a_served_payment(binary, trigger, "s")
+
+
+@case
+def discharged_retry_is_handed_over_again_by_a_full_stall(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same at a full stall."""
+    return retry_a_served_payment(binary, trigger, "fs")
+
+
+@case
+def restarted_full_wallet_calls_a_refunded_request_paid(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A full wallet pays a request, is refunded, and reads that all of it is left. With the trigger she restarts. She
+    then orders that sum."""
+    with running(binary, "fs-G fp-fs fp-G") as mesh:
+        stall, payer = mesh["fs fp"]
+        name = show_request(stall, payer, "rice", 900)
+        sale = payer.pay(stall, 900, request=name)
+        stall.see_final(sale)
+        payer.see_final(need(lambda: stall.call(f"history/{sale}/refund", {"confirm": True}), "refund")["id"])
+        code = {"text": stall.call("request?key=rice&amount=900")["text"]}
+        need(lambda: payer.call("request/read", code)["left"] == 900, "news of the refund")
+        if trigger:
+            payer.restart()
+            payer.ready()
+            time.sleep(15)
+        status, answer = payer.order(stall, 900, request=name)
+        left = payer.call("request/read", code)["left"]
+        return status == 201, f"the order gets {status} {answer.get('code')}, and a reading then says {left} is left"
+
+
 if __name__ == "__main__":
     main()

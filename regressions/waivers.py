@@ -7,7 +7,7 @@ from pathlib import Path
 from core_cases import back_up, fork_in_town, pay_anew, see_rejected_for_good, tills_advice
 from ledger_recovery import close, heir_of, ok
 from rigs.cases import case, main
-from rigs.waiting import need
+from rigs.waiting import need, poll
 from rigs.world import GRANT, has, running, settled
 from stall_answers import ask_for
 
@@ -212,6 +212,112 @@ def waived_purchase_proves_a_contest_of_a_true_discharge(binary: Path, trigger: 
             f"and proved is {found['proved']}; the ruling gets {status}; "
             f"the stall gets {got}, and {cash} in cash, for purchases of 6000",
         )
+
+
+def waive_the_rest(binary: Path, trigger: bool, names: str) -> tuple[bool, str]:
+    s, p = names.split()
+    with running(binary, f"{s}-G {p}-{s} {p}-G fc-{p} fc-G", grants={p: 3000}) as mesh:
+        stall, payer, customer, gateway = mesh[f"{names} fc G"]
+        mesh.cut(f"fc-{p}")
+        back_up(customer)
+        back_up(payer)
+        mesh.cut(f"{s}-G {p}-G fc-G")
+        sale = payer.pay(stall, 3000)
+        has(stall, GRANT + 3000)
+        mesh.cut(f"{p}-{s}")
+        fork_in_town(mesh, payer, 3000)
+        mesh.heal(f"{s}-G {p}-G")
+        see_rejected_for_good(stall, sale)
+        need(lambda: payer.call("debts"), "debt")
+        mesh.cut(f"{s}-G {p}-G")
+        mesh.heal(f"fc-{p} {p}-{s}")
+        income = customer.pay(payer, 1000)
+        need(lambda: stall.entry(sale).get("owed") == 2000, "repayment of a part")
+        need(lambda: stall.ask(f"history/{sale}/waive", {})[0] != 503, "answer to the waiver")
+        status, answer = stall.ask(f"history/{sale}/waive", {})
+        assert status == 200 or answer["code"] == "repayment-not-final", answer
+        cash = 2000 if status == 200 else 0
+        mesh.cut(f"fc-{p}")
+        if trigger:
+            fork_in_town(mesh, customer, GRANT)
+        mesh.heal(f"{s}-G {p}-G")
+        gateway.see_final(income)
+        if not trigger:
+            need(lambda: stall.ask(f"history/{sale}/waive", {})[0] == 200, "waiver once the repayment is final")
+            cash = 2000
+        if cash:
+            need(lambda: sale not in [debt["id"] for debt in payer.call("debts")], "news of the waiver")
+        time.sleep(5)
+        gateway.see_final(gateway.pay(payer, 5000))
+        poll(lambda: stall.money().get("final"), lambda cents: cents == GRANT + 3000 - cash, 45)
+        settled(payer, stall)
+        got, standing = stall.money()["final"] - GRANT, gateway.call(f"standings/{payer.address}")["standing"]
+        seen = f"the stall gets {got}, and {cash} in cash, for a sale of 3000; she is owed {stall.entry(sale)['owed']}"
+        return got + cash == 3000, f"{seen}; the payer keeps {payer.money()['final']}, and is {standing}"
+
+
+@case
+def waiver_of_the_rest_cancels_a_repayment_that_bounces_later(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A purchase of 30.00 loses. In a cut-off village its payer earns 10.00, which her wallet repays. The stall is
+    shown 20.00 owed, and takes that in cash if her wallet lets her waive it. With the trigger the income loses, and in
+    the control she must be able to waive once it is final. The payer earns 50.00."""
+    return waive_the_rest(binary, trigger, "fs fp")
+
+
+@case
+def waiver_of_the_rest_cancels_a_light_wallets_repayment(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same between light wallets."""
+    return waive_the_rest(binary, trigger, "s p")
+
+
+def lose_again(binary: Path, trigger: bool, names: str) -> tuple[bool, str]:
+    s, x = names.split()
+    with running(binary, f"{s}-G {s}-fw {x}-fw {x}-{s} {x}-G") as mesh:
+        stall, payer, witness, gateway = mesh[f"{s} {x} fw G"]
+        price = 3000 if trigger else 2999
+        back_up(payer)
+        mesh.cut(f"{s}-G {x}-G {x}-{s}")
+        waived = [payer.pay(stall, cents) for cents in (1000, 3000)]
+        has(stall, GRANT + 4000)
+        witness.kill()
+        fork_in_town(mesh, payer, 7)
+        mesh.heal(f"{s}-G")
+        for sale in waived:
+            see_rejected_for_good(stall, sale)
+        need(lambda: all(stall.ask(f"history/{sale}/waive", {})[0] == 200 for sale in waived), "signed waivers")
+        time.sleep(10)
+        need(lambda: all(gateway.payment(sale).get("owed") == 0 for sale in waived), "waivers")
+        settled(stall)
+        mesh.heal(f"{x}-G")
+        need(lambda: all(payer.entry(sale).get("owed") == 0 for sale in waived), "news of the waivers")
+        back_up(payer)
+
+        mesh.pass_hours(24 * 7)
+        mesh.cut(f"{s}-G {x}-G")
+        mesh.heal(f"{x}-{s}")
+        purchase = pay_anew(payer, stall, price)
+        need(lambda: stall.entry(purchase), "purchase")
+        mesh.cut(f"{x}-{s}")
+        fork_in_town(mesh, payer, 8)
+        mesh.heal(f"{s}-G {x}-G {x}-{s}")
+        see_rejected_for_good(stall, purchase)
+        got = poll(lambda: stall.money().get("final", GRANT) - GRANT, lambda cents: cents == price, 60)
+        asked = [(it["paid_alike"], it.get("waived_alike")) for it in payer.call("debts")]
+        standing = gateway.call(f"standings/{payer.address}")["standing"]
+        return got == price, f"the stall gets {got}; the payer is {standing}; her questions have (paid, waived) {asked}"
+
+
+@case
+def last_weeks_waiver_counts_as_paid_since_a_later_purchase(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Purchases of 10.00 and 30.00 lose to an old disk, and are waived for cash. Their witness has gone. A week later a
+    purchase of 30.00 loses to another restore, or in the control one of 29.99. Nothing was retried."""
+    return lose_again(binary, trigger, "fs fx")
+
+
+@case
+def last_weeks_waiver_stops_a_light_wallets_repayment(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same between light wallets."""
+    return lose_again(binary, trigger, "s x")
 
 
 if __name__ == "__main__":

@@ -237,7 +237,7 @@ fn cases(bounce: Bounce, has_tags: bool, retries: &[Retry]) -> Vec<Case> {
     cases
 }
 
-/// The cases that are left out have the open bug of [`a_waiver_ends_an_order_whose_retry_is_not_yet_known`].
+/// The cases that are left out have an open bug, and [`expect_failures`] runs them.
 fn run_all(bounce: Bounce, has_tags: bool, retries: &[Retry]) {
     cases(bounce, has_tags, retries).into_iter().filter(|case| !case.waives_beside_an_unknown_retry()).for_each(run);
 }
@@ -269,13 +269,58 @@ fn with_tags_after_retries_have_bounced() {
     run_all(Bounce::Retries, true, &[Retry::None, Retry::Wins]);
 }
 
+/// Runs every case that [`run_all`] leaves out. Each must hold, or fail with this symptom. It fails with that if any has.
+fn expect_failures(bounce: Bounce, retries: &[Retry], symptom: &str) {
+    let mut failed = Vec::new();
+    for case in cases(bounce, false, retries).into_iter().filter(Case::waives_beside_an_unknown_retry) {
+        if let Err(panic) = std::panic::catch_unwind(|| run(case)) {
+            let has_symptom = panic.downcast_ref::<String>().is_some_and(|message| message.contains(symptom));
+            assert!(has_symptom, "it fails in another way: {case:?}");
+            failed.push(case);
+        }
+    }
+    assert!(failed.is_empty(), "{symptom} in {} cases: {failed:?}", failed.len());
+}
+
 /// An expected failure: nothing tells the stall that the send which has bounced is for the order that she waives.
 #[test]
 #[should_panic(expected = "a send is still owed")]
 fn a_waiver_ends_an_order_whose_retry_is_not_yet_known() {
-    let bounced_retries = cases(Bounce::Retries, false, &[Retry::None, Retry::Wins]);
-    let all = [bounced_retries, cases(Bounce::Repayments, false, &ALL_RETRIES)].concat();
-    all.into_iter().filter(Case::waives_beside_an_unknown_retry).for_each(run);
+    expect_failures(Bounce::Retries, &[Retry::None, Retry::Wins], "a send is still owed");
+}
+
+/// An expected failure: an order loses twice, one loser's repayment bounces, and the stall waives the other loser.
+#[test]
+#[should_panic(expected = "the stall is not paid once")]
+fn a_waiver_ends_an_order_whose_other_loser_has_a_bounced_repayment() {
+    expect_failures(Bounce::Repayments, &ALL_RETRIES, "the stall is not paid once");
+}
+
+/// The waiver would end the whole order, and so cancel that part if it bounced.
+#[test]
+fn the_rest_of_a_debt_is_waived_only_once_its_repaid_part_is_final() {
+    for kinds in KINDS {
+        let (mut mesh, fates) = (Mesh::new(kinds), [Fate { retry: Retry::None, is_waived: true }; 2]);
+        let purchases = lose_purchases(&mut mesh, Case { kinds, fates, has_tags: true, bounce: Bounce::Nothing });
+        let (first, second) = (purchases[0].first_send, purchases[1].first_send);
+        for node in [PAYER, STALL, NEIGHBOUR] {
+            mesh.cut_off(node);
+        }
+        mesh.chain(&[NEIGHBOUR, PAYER, STALL]);
+        mesh.wait(90);
+        mesh.pay(NEIGHBOUR, PAYER, PRICE / 3);
+        mesh.wait(100);
+        let owed = |mesh: &mut Mesh| rows(mesh, STALL).iter().find(|row| row.id == first).unwrap().state.owing.owed;
+        assert_eq!(owed(&mut mesh), PRICE - PRICE / 3, "{kinds}");
+        assert_eq!(mesh[STALL].waive(&first), Err(Refusal::RepaymentNotFinal), "{kinds}");
+        assert_eq!(mesh[STALL].waive(&second), Ok(()), "{kinds}");
+
+        mesh.chain(&[PAYER, GATEWAY, STALL]);
+        mesh.join(GATEWAY, NEIGHBOUR);
+        mesh.wait(120);
+        assert_eq!(owed(&mut mesh), PRICE - PRICE / 3, "{kinds}");
+        assert_eq!(mesh[STALL].waive(&first), Ok(()), "{kinds}");
+    }
 }
 
 /// Her wallet log first takes the unanchored blocks that have come back, between the sale's entry and its send's.

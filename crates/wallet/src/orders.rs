@@ -134,6 +134,9 @@ pub enum Refusal {
     /// Only a payment to the owner that has lost for good can be waived or contested.
     #[error("that is no purchase from this wallet's owner that has lost for good; nothing was changed")]
     NoLostIncome,
+    /// A waiver ends the whole order, so it would also cancel what has been repaid, if that then bounced.
+    #[error("part of that is repaid, but not for good; it can be waived once that part is final; nothing was changed")]
+    RepaymentNotFinal,
     /// Only a customer's payment to the owner can be refunded.
     #[error("that is no purchase from this wallet's owner that has gone through; nothing was paid")]
     NoSale,

@@ -291,6 +291,8 @@ impl PaidOrders {
         self.losers.get(send).into_iter().flat_map(move |loser| {
             let first = OrderKey::of_winner(BlockId::FIRST, loser.fork.max(paid_from));
             let orders = self.orders.get(&loser.terms).into_iter().flat_map(move |orders| orders.range(first..));
+            // A branch that forks later has the winner which beat the waived send, and so may have known of its loss.
+            let orders = orders.filter(|(key, _)| !key.is_by_waiver || self.losers[&key.send].fork >= loser.fork);
             orders.map(|(key, order)| order.as_rival_of(key, loser))
         })
     }

@@ -30,6 +30,7 @@ pub struct Problem {
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `not-a-code`, and those that begin with `code-`, for another phone's QR code.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
+    /// Also `no-lost-income` and `repayment-not-final`, for a waiver.
     /// Also `no-sale`, `sale-not-final` and `already-refunded`, for a refund.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
@@ -141,6 +142,7 @@ impl From<Refusal> for Problem {
             Refusal::TooLittle { .. } | Refusal::HeldBack { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
             Refusal::TooLittleFinal { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little-final"),
             Refusal::NothingOwed => (StatusCode::CONFLICT, "nothing-owed"),
+            Refusal::RepaymentNotFinal => (StatusCode::CONFLICT, "repayment-not-final"),
             Refusal::NoLostIncome => (StatusCode::CONFLICT, "no-lost-income"),
             Refusal::NoSale => (StatusCode::CONFLICT, "no-sale"),
             Refusal::SaleNotFinal => (StatusCode::CONFLICT, "sale-not-final"),

@@ -112,7 +112,7 @@ impl Phone {
             let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
             Ok((id, payment, payee_unchecked(device, &order)))
         };
-        let began = Stopwatch::start();
+        let (began, mut is_reviewed) = (Stopwatch::start(), false);
         let (id, payment, payee_unchecked) = loop {
             match permit.use_for(self.handle.order(pay.clone())).await? {
                 // With no neighbour, no voucher is on its way.
@@ -125,6 +125,10 @@ impl Phone {
                     if began.elapsed() < WAIT_FOR_ANSWER =>
                 {
                     awake::sleep(ASK_AGAIN).await
+                }
+                Err(refusal) if may_overlook_refund(&refusal) && !is_reviewed => {
+                    self.reviewed(|_| ()).await?;
+                    is_reviewed = true;
                 }
                 paid => break paid?,
             }
@@ -154,7 +158,10 @@ impl Phone {
             device.check_distinct(&order, distinct_from)?;
             Ok(None)
         };
-        self.handle.with(find).await?
+        match self.handle.with(find.clone()).await? {
+            Err(Error::Refused(refusal)) if may_overlook_refund(&refusal) => self.reviewed(find).await?,
+            found => found,
+        }
     }
 
     /// How a payment stands that this call has signed. Every error says that it is signed.
@@ -240,6 +247,11 @@ fn already_paid(
     // Only its note names the request of a send from before folder format 10.
     let paid = device.owner().and_then(|owner| owner.request_of(&id)).or_else(|| device.note(&id)?.request);
     if request.is_some() && request != paid { Err(Refusal::KeyReused) } else { Ok(Some(id)) }
+}
+
+/// Whether a refusal counts earlier payments towards a request. A full node knows their refunds only once it has reviewed its history.
+fn may_overlook_refund(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::RequestPaid(_) | Refusal::RequestUnread(_) | Refusal::OverRequest { .. })
 }
 
 fn send_note(device: &mut Device<Folder>, note: Note) {

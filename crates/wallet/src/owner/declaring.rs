@@ -9,6 +9,7 @@ use kestrel_lattice::{Block, BlockId, Body, Discharge, Purpose, Verdict};
 
 use super::Owner;
 use crate::claims::is_claimable;
+use crate::view::repaid_sends;
 use crate::{LogEntry, Payment, Refusal, View};
 
 #[derive(Default)]
@@ -71,11 +72,27 @@ impl Owner {
 
     /// Proposes her word that nothing is owed for such a payment.
     pub fn waive(&self, view: &dyn View, send: &BlockId) -> Result<LogEntry, Refusal> {
-        self.lost_income(view, send).ok_or(Refusal::NoLostIncome)?;
-        if self.owing(view, send).owed == 0 {
+        let lost = self.lost_income(view, send).ok_or(Refusal::NoLostIncome)?;
+        let owing = self.owing(view, send);
+        if owing.owed == 0 {
             return Err(Refusal::NothingOwed);
         }
+        if owing.repaid > 0 && self.has_provisional_substitute(view, send, &lost) {
+            return Err(Refusal::RepaymentNotFinal);
+        }
         self.declare(view, Purpose::Waives(*send))
+    }
+
+    /// Whether money that is not final has come to her in what may be a repayment or the retry of a lost payment.
+    /// Her history must be up to date.
+    fn has_provisional_substitute(&self, view: &dyn View, send: &BlockId, lost: &Payment) -> bool {
+        let may_stand_in = |payment: &Payment| {
+            let face = payment.repays.map_or(payment.amount, |repays| repays.face);
+            (payment.payer, face) == (lost.payer, lost.amount) || repaid_sends(view, payment).any(|it| it == *send)
+        };
+        let unsettled = self.history().unsettled().filter_map(|number| view.listed(number));
+        let mut provisional = unsettled.filter(|payment| !payment.judgement.is_final && payment.shown().moved > 0);
+        provisional.any(|payment| payment.payee == self.address && may_stand_in(&payment))
     }
 
     /// Proposes a declaration.

@@ -496,6 +496,21 @@ def a_waiver_pays_an_order_that_has_lost_twice(w):
 
 
 @case(A=50)
+def a_waiver_pays_no_order_of_a_later_fork(w):
+    w.buy("A", HAMLET, "B", 2)
+    first = w.buy("A", HAMLET, "C", 10)
+    w.wipe("A"), w.buy("A", TOWN, "B", 3), w.settle()
+    later = w.buy("A", VILLAGE, "C", 10)
+    w.wipe("A"), w.buy("A", TOWN, "B", 4), w.settle(), w.meet()
+    w.say("owner", TOWN, "C", first, WAIVED), w.meet()
+    view = w.ledger
+    assert view.fork(first) < view.fork(later) <= first.seq
+    assert not any(view.may_be_for(later, order) for order in view.paid_orders("A"))
+    w.finish()
+    assert w.has("C") == [10] and not w.ledger.is_flagged("A")
+
+
+@case(A=50)
 def a_waived_loser_takes_no_retry_from_another_of_a_closed_account(w):
     first, second = w.buy("A", HAMLET, "C", 10), w.buy("A", HAMLET, "C", 10)
     w.wipe("A"), w.pay(w.phone("A"), 1), w.settle(), w.meet()

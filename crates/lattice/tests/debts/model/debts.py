@@ -176,9 +176,13 @@ class View:
             send = self.blocks.get(self.named(send))
         return False
 
+    def is_paid_since_fork(self, loser, order):
+        """A waiver counts from the fork of the send that it names."""
+        return (self.fork(self.blocks[order.send]) if order.by_waiver else order.paid_from) >= self.fork(loser)
+
     def may_be_for(self, loser, order):
         """A wallet refuses to repeat an order that its own branch has paid, so no branch has one order twice."""
-        if order.price != self.price(loser) or order.paid_from < self.fork(loser):
+        if order.price != self.price(loser) or not self.is_paid_since_fork(loser, order):
             return False
         return BREAK == "one-for-all" or not any(
             loser.id in self.branch(other) or other.id in self.branch(loser) for other in order.losers

@@ -217,7 +217,8 @@ class World:
 
     def is_paid(self, view, known, loser, orders, unmatched=()):
         """Whether one of these orders, or of the `unmatched` losers, was a loser's. None if her tags do not tell."""
-        others = [view.blocks.get(it.send) or self.made[it.send] for it in orders if it.paid_from >= view.fork(loser)]
+        orders = [it for it in orders if view.is_paid_since_fork(loser, it)]
+        others = [view.blocks.get(it.send) or self.made[it.send] for it in orders]
         others = [b for b in others if b.id not in view.branch(loser) and loser.id not in view.branch(b)]
         answers = {
             self.order_of[loser.id] == self.order_of[b.id] if {loser.id, b.id} <= known else None

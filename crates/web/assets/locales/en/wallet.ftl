@@ -325,6 +325,7 @@ sale-unpaid = The payer says that another payment replaced this one, but that on
 contest-offer = Tell the agency that this is unpaid
 contest-means = Show this code to the agency. It has what the payer wrote with these payments.
 contest-text = Or copy this text, and send it to the agency in a message.
+problem-repayment-not-final = Part of this has been repaid, but that is not final yet. Wait until it is before you settle the rest in another way. Nothing was changed.
 problem-no-lost-income = This is not a payment to you that has been rejected for good.
 debt-yes = Yes. Pay { $amount }
 debt-no-lost = No, no more

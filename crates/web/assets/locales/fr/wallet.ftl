@@ -325,6 +325,7 @@ sale-unpaid = Cette personne dit qu’un autre paiement a remplacé celui-ci, ma
 contest-offer = Dire à l’agence que ce n’est pas payé
 contest-means = Montrez ce code à l’agence. Il contient ce que cette personne a écrit avec ces paiements.
 contest-text = Ou copiez ce texte, et envoyez-le à l’agence dans un message.
+problem-repayment-not-final = Une partie a été remboursée, mais ce n’est pas encore définitif. Attendez que ce le soit avant de régler le reste autrement. Rien n’a été modifié.
 problem-no-lost-income = Ce n’est pas un paiement à votre nom rejeté définitivement.
 debt-yes = Oui. Payer { $amount }
 debt-no-lost = Non, pas plus
