@@ -51,6 +51,21 @@ describe("taking grants back", { concurrency: 2 }, () => {
     assert.equal((await agency.call("closings")).closed, 101);
   });
 
+  test("an unused phone that is reported stolen is closed to the agency at once, and not as a recall", async (t) => {
+    const office = await ended(t, 1);
+    const { desk, agency } = office;
+    const [stolen] = (await agency.call("recalls/check", { before: 2 ** 40 })).next.accounts;
+    await click(desk, "Close accounts");
+    await desk.locator(".close input[name=account]").fill(stolen);
+    await desk.locator(".close input[name=heir]").fill((await agency.call("console")).agency);
+    await desk.locator(".close select").selectOption("other");
+    desk.on("dialog", (dialog) => dialog.accept());
+    const order = desk.waitForRequest((it) => it.method() === "POST" && it.url().endsWith("/closings"));
+    await desk.locator(".close form button").click();
+    assert.equal((await order).postDataJSON().reported_lost, true);
+    await sees(desk, ".close .note.good");
+  });
+
   test("a replaced phone is left out, and the others are named", async (t) => {
     const office = await ended(t, 2);
     await office.enrol("new", { name: "Absent 0", id_number: "70000", lost_phone: true });

@@ -19,4 +19,4 @@ One power cut can reset both calendars, so a date before 2025 is in doubt too. A
 ## A ledger in 1970 tripled the day's closings
 **Found by** an independent test of the agency's money. The quota forgot every closing that was over a day from the calendar in either direction, so each jump renewed it.
 Dating the count anew when the calendar goes back would still renew it at the correction. The quota now has a clock that starts no earlier than the last closing or root, follows the calendar only forwards, and otherwise runs on the process's own time.
-A jump forwards still renews it once, since that looks like a day without power. **Tests.** `ledgers_flat_battery_triples_the_days_closings` and `a_calendar_that_is_reset_and_corrected_frees_no_quota`.
+A jump forwards still renews it once, since that looks like a day without power. [Two exceptions](regressions-of-the-agencys-fixes.md) came later, for a calendar that was once fast. **Tests.** `ledgers_flat_battery_triples_the_days_closings` and `a_calendar_that_is_reset_and_corrected_frees_no_quota`.

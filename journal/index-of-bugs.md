@@ -346,3 +346,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A change of store changed what a stall was told](owner-and-stores.md) |
 | | [A wallet paid a debt that its owner had been shown as waived](forgotten-waivers.md) |
 | | [What a power cut or a second guard lost](power-cuts-and-guards.md) |
+| | [What the fixes to recalls, rounds and calendars broke](regressions-of-the-agencys-fixes.md) |

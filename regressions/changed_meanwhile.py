@@ -10,9 +10,10 @@ from typing import Any
 
 from rigs.calendars import DAY, DatedProgramme, day
 from rigs.cases import case, main
+from rigs.closings import closing_state
 from rigs.console import call, carry_list, done, register
 from rigs.programme import NET, Programme
-from rigs.rounds import Valley, file_for, known, settle, signed_so_far
+from rigs.rounds import Valley, file_for, known, settle, signed_so_far, slowed
 from rigs.waiting import need, poll
 
 
@@ -67,9 +68,11 @@ def closing_during_a_round_pays_the_account_and_its_heir(binary: Path, trigger: 
         old, new = office.people[-2:]
         terms, file = "programme=June&skip_faults=true", file_for(office.people)
         lines = begin_round(office, terms, file) if trigger else None
-        office.ok("close", old, "--heir", new, "--same-household", "--data", "agency")
-        then = (done(office, f"GET closings/{old}").json()["state"], grants_to(office, old) + grants_to(office, new))
-        assert then == ("closed", []), f"the round was too quick: {then}"
+        with slowed(office, "agency"):
+            done(office, "POST closings", {"account": old, "heir": new, "same_household": True})
+            need(lambda: closing_state(office, old) == "closed", "closing")
+            then = grants_to(office, old) + grants_to(office, new)
+        assert not then, f"the round was too quick: {then}"
         end = last_line(lines or begin_round(office, terms, file))
         settle(office)
         paid = grants_to(office, old) + grants_to(office, new)
@@ -81,7 +84,7 @@ def closing_during_a_round_pays_the_account_and_its_heir(binary: Path, trigger: 
 def round_pays_a_household_that_was_excluded_meanwhile(binary: Path, trigger: bool) -> tuple[bool, str]:
     """A long file ends with two households. Before their rows are signed an officer excludes one, and the other is
     found to have an earlier household's ID number: with the trigger once the round has begun, and else just before."""
-    with Valley(binary, LONG_ROUND) as office:
+    with Valley(binary, 2 * LONG_ROUND) as office:
         first, (twin, fraud) = office.people[0], office.people[-2:]
         for number, address in enumerate((first, twin, fraud)):
             details = {"name": f"Household {'ABC'[number]}", "id_number": f"7000000{number}", "members": 1}
@@ -89,8 +92,8 @@ def round_pays_a_household_that_was_excluded_meanwhile(binary: Path, trigger: bo
             time.sleep(1)
         terms, file = "programme=June&skip_faults=true", file_for(office.people)
         lines = begin_round(office, terms, file) if trigger else None
-        answers = [done(office, f"POST households/{fraud}/decision", {"pay": False}).json()]
         same_number = {"name": "Household B", "id_number": "70000000", "members": 1}
+        answers = [done(office, f"POST households/{fraud}/decision", {"pay": False}).json()]
         answers += [done(office, f"PUT households/{twin}", same_number).json()]
         then = [(it["household"]["status"], [one for one in it["grants"] if one["programme"]]) for it in answers]
         assert then == [("excluded", []), ("doubtful", [])], f"the round was too quick: {then}"

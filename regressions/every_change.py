@@ -17,7 +17,7 @@ from rigs.console import Answer, call, done
 from rigs.ending import end_cashing_out
 from rigs.households import await_finality
 from rigs.programme import Programme
-from rigs.rounds import Valley, file_for
+from rigs.rounds import Valley, file_for, slowed
 from rigs.waiting import need
 
 CASES.clear()  # those of the file above
@@ -204,7 +204,7 @@ def running_round_ignores_a_change(binary: Path, trigger: bool) -> tuple[bool, s
         rows = [address for it in households.values() for address in (it.other, it.address)]
         lines = begin_round(office, "programme=June", file_for(office.people + rows))
         if trigger:
-            with ThreadPoolExecutor(len(households)) as pool:
+            with ThreadPoolExecutor(len(households)) as pool, slowed(office, "agency"):
                 made = {key[1]: pool.submit(CHANGES[key[1]], desk, it) for key, it in households.items()}
                 # An erasure that waits for the round's end is a fault, and not a slow test.
                 erasure = made.pop("erased")

@@ -157,8 +157,32 @@ def recall_closes_an_account_that_is_used_out_of_reach(binary: Path, trigger: bo
         office.stop("kiosk")
         office.start("kiosk", uplink=True)
         end = poll(lambda: office.get("agency", f"payments/{payment}"), lambda it: it.get("final"), 60)
-        seen = f"the calls get {[it.code() for it in answers]}, and her payment is {end.get('verdict')}"
-        return end.get("final") and end["verdict"] == "applied", seen
+        codes = [it.code() for it in answers]
+        is_applied = end.get("final") and end["verdict"] == "applied"
+        return is_applied and set(codes) == {
+            "too-early"
+        }, f"the calls get {codes}, and her payment is {end.get('verdict')}"
+
+
+@case
+def recall_after_the_last_day_closes_an_account_in_use(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A recall waits for the quota, and its owner collects the grant. With the trigger her kiosk is cut off until the
+    ledger may close accounts again."""
+    with Programme(binary) as office:
+        restart_ledger(office, 0)
+        register(office, "late")
+        known_at_agency(office, "late")
+        office.grant(["late"])
+        recall_over_quota(office, "late")
+        [grant] = done(office, f"GET households/{office.address('late')}").json()["grants"]
+        need(lambda: office.get("kiosk", f"payments/{grant['id']}").get("final"), "grant at the kiosk")
+        office.stop("kiosk")
+        office.start("kiosk", uplink=not trigger)
+        office.start("late", near="kiosk")
+        need(lambda: office.balance("late", at="kiosk" if trigger else "ledger") == 5000, "claim", 90)
+        restart_ledger(office, 200)
+        state = poll(lambda: closing(office, "late"), lambda it: it == "closed", 15)
+        return state != "closed", f"she has collected the grant, and the recall is {state}"
 
 
 @case

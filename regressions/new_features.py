@@ -2,17 +2,19 @@
 """Holds that a round misses, so that a household is paid twice or a thief is paid, and a till across the upgrade."""
 
 import contextlib
+import json
 from pathlib import Path
 
 from after_recovery import restart_agency
 from agency_cases import close, final_money
-from approved_orders import ROUND, ROWS, ended, long_round, send_approval, sign_in
+from approved_orders import ROUND, ROWS, ended, long_round, send_approval
 from books_disks import known_at_agency, paid_by
 from recalled_in_use import listed, recall_out_of_reach
 from rigs.cases import CASES, case, main
 from rigs.console import carry_list, done, faults, register
 from rigs.old_release import stopped_mesh
 from rigs.programme import Programme
+from rigs.rounds import paused
 from rigs.sales import till
 from rigs.waiting import need, poll
 
@@ -113,23 +115,27 @@ def resumed_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[
 
 @case
 def running_round_misses_a_kiosks_payment(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The same round is not interrupted. With the trigger the kiosk pays her once the first rows are signed."""
+    """A longer round is not restarted, and her rows are its last. With the trigger the kiosk pays her once the first
+    rows are signed. The agency is paused meanwhile, so that it does not matter how long the kiosk takes."""
     with Programme(binary) as office:
-        address = office.enrol("household")
-        known_at_agency(office, "household")
+        names, hers = [f"neighbour{number}" for number in range(20)] + ["household"], ROWS // 5
+        addresses = [office.enrol(name) for name in names]
+        known_at_agency(office, *names)
         leave_float(office, "kiosk")
-        proposal = long_round(office, address, rows_each=ROWS // 5)
+        proposal, others = long_round(office, *addresses, rows_each=hers), ROWS + 20 * hers
         with contextlib.closing(send_approval(office, ROUND, proposal)) as connection:
-            connection.getresponse().readline()
-        hers = ROWS // 5
-        if trigger:
-            send = office.pay("kiosk", "household", 1)
-            need(lambda: office.get("agency", f"payments/{send}").get("verdict"), "kiosk's payment at the agency")
-            hers = len(done(office, f"GET households/{address}", **sign_in(office)).json()["grants"])
-            assert hers < ROWS // 5, "the round was too quick"
-        ended(office, proposal)
-        paid = paid_by(office, "June") - ROWS
-        return paid == hers, f"she is paid {paid} rows, and may have {hers}"
+            lines = connection.getresponse()
+            while not json.loads(lines.readline()).get("signed"):
+                pass
+            if trigger:
+                with paused(office, "agency"):
+                    send = pay_by_hand(office, "kiosk", "household", 1, final_at="kiosk")
+                need(lambda: office.get("agency", f"payments/{send}").get("verdict"), "kiosk's payment at the agency")
+                by_then = paid_by(office, "June")
+                assert 0 < by_then < others, f"the round was not under way: {by_then} rows are paid"
+            lines.read()
+        paid = paid_by(office, "June") - others
+        return paid == (0 if trigger else hers), f"she is paid {paid} of her {hers} rows"
 
 
 @case

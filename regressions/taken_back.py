@@ -7,6 +7,7 @@ from typing import Any
 
 from rigs.calendars import DAY, DatedProgramme
 from rigs.cases import case, main
+from rigs.closings import closing_state
 from rigs.console import call, carry_list, done, register
 from rigs.ending import end_cashing_out, last_days
 from rigs.households import absent_household, await_finality, pay_with_calendar
@@ -193,6 +194,35 @@ def waiting_recall_outlasts_a_longer_programme(binary: Path, trigger: bool) -> t
         office.start("ledger")
         state = poll(lambda: done(office, path).json()["state"], lambda it: it == "closed", 15 if trigger else 60)
         return state == ("lapsed" if trigger else "closed"), f"the recall is {state}"
+
+
+@case
+def recall_that_is_shown_as_lapsed_is_carried_out(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A recall waits for the quota. A notice gives everybody another month, with the trigger while the ledger is
+    off. That then starts ten seconds before the agency's node."""
+    with Programme(binary) as office:
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "0")
+        absent = office.enrol("absent")
+        known(office, "absent")
+        office.grant(["absent"])
+        await_finality(office)
+        end_cashing_out(office)
+        done(office, "POST recalls", done(office, "POST recalls/check", {"before": 2**40}).json()["next"])
+        need(lambda: closing_state(office, absent) == "over-quota", "waiting recall")
+        if trigger:
+            office.stop("ledger")
+        serial = done(office, "PUT notice", last_days(30)).json()["notice"]["serial"]
+        if not trigger:
+            need(lambda: done(office, "GET notice", at="ledger").json()["notice"]["serial"] == serial, "notice")
+            office.stop("ledger")
+        shown = closing_state(office, absent)
+        office.stop("agency")
+        office.start("ledger")
+        time.sleep(10)
+        office.start("agency", uplink=True)
+        end = poll(lambda: closing_state(office, absent), lambda it: it == "closed", 30)
+        return (shown, end) != ("lapsed", "closed"), f"the recall is shown as {shown}, and ends {end}"
 
 
 if __name__ == "__main__":

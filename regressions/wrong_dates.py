@@ -6,10 +6,11 @@ from pathlib import Path
 
 from rigs.calendars import DAY, DatedProgramme, day
 from rigs.cases import case, main
-from rigs.console import done, register
-from rigs.households import absent_household, cross, cut_off, market, pay_with_calendar, refund
+from rigs.closings import closing_state
+from rigs.console import call, done, register
+from rigs.households import absent_household, await_finality, cross, cut_off, market, pay_with_calendar, refund
 from rigs.programme import Programme
-from rigs.rounds import known
+from rigs.rounds import file_for, known
 from rigs.sales import show_request, tills_advice
 from rigs.waiting import need, poll
 from rigs.world import running, settled
@@ -123,6 +124,49 @@ def one_fast_calendar_fixes_the_date_of_a_kiosks_last_list(binary: Path, trigger
         [listed] = done(office, "GET kiosks").json()
         days = round((listed["kiosk"]["last_list"] - time.time()) / DAY)
         return days == 0, f"its last list is dated {days} days from now"
+
+
+def checkpoint_in_the_wrong_year(office: DatedProgramme, trigger: bool) -> None:
+    """One household enrols, with the trigger while the ledger's calendar is a year fast. That is then put right."""
+    office.set_calendar(365 * DAY * trigger, "ledger")
+    office.enrol("passer")
+    known(office, "passer")
+    await_finality(office)
+    time.sleep(5)
+    office.set_calendar(0, "ledger")
+
+
+@case
+def once_fast_ledger_keeps_a_stolen_phone_open_for_days(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The ledger may close one account a day. Its calendar is right when it closes one. It is switched off, and three
+    days later another phone is stolen."""
+    with DatedProgramme(binary) as office:
+        office.stop("ledger")
+        office.start("ledger", "--daily-closings", "1")
+        first, stolen, heir = (office.enrol(name) for name in ("first", "stolen", "heir"))
+        known(office, "first", "stolen", "heir")
+        checkpoint_in_the_wrong_year(office, trigger)
+        office.enrol("later")
+        known(office, "later")
+        done(office, "POST closings", {"account": first, "heir": heir})
+        need(lambda: closing_state(office, first) == "closed", "first closing")
+        office.stop("ledger")
+        office.set_calendar(3 * DAY, "ledger", "agency", "kiosk")
+        office.start("ledger", "--daily-closings", "1")
+        done(office, "POST closings", {"account": stolen, "heir": heir})
+        end = poll(lambda: closing_state(office, stolen), lambda it: it == "closed", 40)
+        return end == "closed", f"three days after the last closing, the stolen phone is {end}"
+
+
+@case
+def once_fast_ledger_stops_rounds_after_it_is_put_right(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """Both calendars are right, and the two are linked. Nobody else pays meanwhile."""
+    with DatedProgramme(binary) as office:
+        file = file_for([office.enrol("household")]).encode()
+        known(office, "household")
+        checkpoint_in_the_wrong_year(office, trigger)
+        answer = poll(lambda: call(office, "POST grants?programme=June", file), lambda it: it.status == 200, 90)
+        return answer.status == 200, f"the round gets {answer}"
 
 
 if __name__ == "__main__":

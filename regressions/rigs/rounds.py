@@ -1,7 +1,12 @@
 """A programme with many accounts, and the calls that pay it a round."""
 
+import contextlib
 import csv
+import signal
 import tempfile
+import threading
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
@@ -42,6 +47,35 @@ class Valley(Programme):
             self.__exit__()
             raise
         return self
+
+
+@contextlib.contextmanager
+def paused(office: Programme, name: str) -> Iterator[None]:
+    office.processes[name].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        office.processes[name].send_signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def slowed(office: Programme, name: str) -> Iterator[None]:
+    """It runs for a fifth of the time, so that a round outlasts a checkpoint on a fast machine too."""
+    is_over = threading.Event()
+
+    def stutter() -> None:
+        while not is_over.is_set():
+            with paused(office, name):
+                is_over.wait(0.2)
+            time.sleep(0.05)
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
 
 
 def settle(office: Programme, seconds: float = 600) -> None:

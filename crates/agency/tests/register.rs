@@ -586,6 +586,30 @@ fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
 }
 
 #[test]
+fn an_upgrade_from_version_16_keeps_the_merge_of_a_respelt_replacement() {
+    for (heir, answer, was_merged) in [
+        (replacement("Emel|1234||"), None, true),
+        (replacement("Emel|1234||"), Some(false), false),
+        (replacement("Emel|5678||"), None, false),
+        (household("Emel|1234||"), None, false),
+    ] {
+        let (books, folder) = closed_to_heir("Amal|1234||", heir.clone());
+        answer.inspect(|is_same| books.say_same_household(&address(2), &address(3), *is_same, 1).unwrap());
+        drop(books);
+        // The books may not have heard of the closing yet.
+        let downgrade =
+            "DELETE FROM closings; ALTER TABLE proposals DROP COLUMN seen_reasons; PRAGMA user_version = 16";
+        rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
+        books.check().unwrap();
+        assert_eq!([2, 3].map(|it| status(&books, it)) == [Status::Replaced, Status::Ok], was_merged, "{heir:?}");
+        // An erasure takes these too.
+        assert_eq!(books.earlier_phones(&address(3)).unwrap().contains(&address(2)), was_merged, "{heir:?}");
+    }
+}
+
+#[test]
 fn an_upgrade_keeps_the_merges_that_the_books_had_and_infers_no_later_one() {
     let stall = ("Amal|||", "Stall|||", false, true);
     for (old, heir, lost_phone, was_merged) in CLOSINGS.into_iter().chain([stall]) {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore, Body, ClosingInstruction, EstateProposal, Estates, Lattice, Network};
 use kestrel_node::HeldOrder;
+use kestrel_node::api::EARLIEST_MINUTE;
 
 use crate::database::{Note, NoteCache};
 use crate::decisions::{ClosingRecord, Decisions, DecisionsRead};
@@ -96,7 +97,7 @@ fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
 }
 
 /// The time by which the quota goes. It follows the calendar forwards, and runs on by itself while the calendar is behind it.
-/// So a calendar that is reset and then corrected frees no quota, and one that was once far ahead uses none up for years.
+/// So a calendar that is reset and then corrected frees no quota. It goes back only from a time that [`was_fast`].
 #[derive(Default)]
 struct QuotaClock {
     /// The time since 1970 at which the process's own clock was zero.
@@ -105,8 +106,17 @@ struct QuotaClock {
     minute: u32,
 }
 
+/// Whether a time is over a day ahead of a calendar that has not been reset.
+fn was_fast(minute: u32, calendar: u32) -> bool {
+    calendar >= EARLIEST_MINUTE && minute.saturating_sub(calendar) > MINUTES_A_DAY
+}
+
 impl QuotaClock {
-    fn advance(&mut self, now: Duration, at_least: u32) {
+    fn advance(&mut self, now: Duration, calendar: u32, closed: impl Iterator<Item = u32>) {
+        if was_fast(self.minute, calendar) {
+            self.origin = Duration::ZERO;
+        }
+        let at_least = closed.filter(|minute| !was_fast(*minute, calendar)).fold(calendar, u32::max);
         self.origin = self.origin.max(Duration::from_secs(u64::from(at_least) * 60).saturating_sub(now));
         self.minute = at_least.max(((self.origin + now).as_secs() / 60).try_into().unwrap_or(u32::MAX));
     }
@@ -203,13 +213,17 @@ impl Closings {
         self.unrecorded.closed.extend(noted.closed);
 
         let (recorded, unrecorded) = (&mut self.recorded, &mut self.unrecorded);
-        self.clock.advance(now, recorded.closed.values().copied().fold(self.minute, u32::max));
+        self.clock.advance(now, self.minute, recorded.closed.values().copied());
+        // Such a closing counts for one day from now, and not until the calendar has caught up.
+        for (account, _) in recorded.closed.iter().filter(|(_, closed)| was_fast(**closed, self.minute)) {
+            unrecorded.closed.entry(*account).or_insert(self.clock.minute);
+        }
         recorded.forget_what_is_over(lattice, self.clock.minute);
         for (account, order) in &mut unrecorded.orders {
             *order = merge(recorded.orders.get(account), *order);
         }
         unrecorded.orders.retain(|account, order| recorded.orders.get(account) != Some(order));
-        unrecorded.closed.retain(|account, _| !recorded.closed.contains_key(account));
+        unrecorded.closed.retain(|account, closed| recorded.closed.get(account).is_none_or(|it| *closed < *it));
         unrecorded.forget_what_is_over(lattice, self.clock.minute);
         self.recorded_in.retain(|it, _| recorded.orders.contains_key(it) || recorded.closed.contains_key(it));
         self.outdated.retain(|account, _| recorded.orders.contains_key(account));

@@ -1,34 +1,74 @@
-//! Part of the migration to version 10 of the books. Earlier versions inferred which closings joined two records into one household.
+//! Part of the migrations to versions 10 and 17 of the books. Earlier versions inferred which closings joined two records into one household.
 //!
 //! Those inferences are made once more and stored as answers, so that an upgrade changes no household's grants.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use rusqlite::Connection;
+
 use super::index::{self, Entry};
 use super::likeness::{Key, Likeness};
 use super::statuses::{Facts, Kind, has};
 use super::{Books, Result, heirs};
 
+/// The rows of `pending_merges`, one for each rule that the books have had.
+const BEFORE_VERSION_10: u8 = 1;
+const BEFORE_VERSION_17: u8 = 2;
+
+/// The books may lack the latest closings, so the merges wait for [`Books::set_closings`].
+pub(super) fn note_migration(db: &Connection, from: usize, to: usize) -> Result<()> {
+    if (10..17).contains(&from) && to >= 17 {
+        db.execute("INSERT OR IGNORE INTO pending_merges VALUES (?)", [BEFORE_VERSION_17])?;
+    }
+    Ok(())
+}
+
 impl Books {
     /// It does nothing after the first call. The books must have the chain's closings.
     pub(super) fn keep_earlier_merges(&self) -> Result<()> {
-        if !self.db.prepare_cached("SELECT 1 FROM pending_merges")?.exists([])? {
+        let rules = self.list("SELECT id FROM pending_merges", [], |row| row.get::<_, u8>(0))?;
+        if rules.is_empty() {
             return Ok(());
         }
         let db = self.db.unchecked_transaction()?;
-        let facts = self.facts()?;
-        for (old, heir) in merges(&facts) {
-            // An heir with no record may yet turn out to be a neighbour.
-            let is_recorded = db.prepare_cached("SELECT 1 FROM records WHERE address = ?")?.exists([&heir.address])?;
-            if is_recorded && heirs::answer(&db, &old.address, &heir.address)?.is_none() {
-                heirs::record(&db, (&old.address, &heir.address), true, 0)?;
-                index::refresh(&db, &heir.address)?;
+        if rules.contains(&BEFORE_VERSION_10) {
+            for (old, heir) in merges(&self.facts()?) {
+                keep(&db, old, heir)?;
+            }
+        }
+        if rules.contains(&BEFORE_VERSION_17) {
+            for heir in
+                self.list("SELECT DISTINCT heir FROM closings WHERE heir NOT NULL", [], |row| row.get::<_, String>(0))?
+            {
+                keep_merges_by_number(&db, &heir)?;
             }
         }
         db.execute("DELETE FROM pending_merges", [])?;
         Ok(db.commit()?)
     }
+}
+
+fn keep(db: &Connection, old: &Entry, heir: &Entry) -> Result<()> {
+    // An heir with no record may yet turn out to be a neighbour.
+    let is_recorded = db.prepare_cached("SELECT 1 FROM records WHERE address = ?")?.exists([&heir.address])?;
+    if is_recorded && heirs::answer(db, &old.address, &heir.address)?.is_none() {
+        heirs::record(db, (&old.address, &heir.address), true, 0)?;
+        index::refresh(db, &heir.address)?;
+    }
+    Ok(())
+}
+
+/// Versions 10 to 16 merged a replacement phone that had the same ID number, whatever its name.
+fn keep_merges_by_number(db: &Connection, heir: &str) -> Result<()> {
+    let Some(heir) = index::entry(db, heir)?.filter(|heir| heir.details.lost_phone) else { return Ok(()) };
+    for old in index::closed_to(db, &heir.address)? {
+        let [has_name, has_id_number, _] = Likeness::of(&heir.details).closeness(&Likeness::of(&old.details));
+        if has_id_number && !has_name && !heirs::are_told_apart(db, &old, &heir)? {
+            keep(db, &old, &heir)?;
+        }
+    }
+    Ok(())
 }
 
 /// Each closed account that was merged, with its heir.

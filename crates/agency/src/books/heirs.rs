@@ -42,7 +42,7 @@ impl Books {
     }
 
     /// The records of these accounts. A number or a bank account that one lacks, and that no correction has erased, is taken
-    /// from its household's earlier phones. `records` must have those too.
+    /// from its household's earlier phones, the latest first. `records` must have those too.
     pub fn with_earlier_details(
         &self,
         accounts: &BTreeSet<Address>,
@@ -55,7 +55,12 @@ impl Books {
             let mut blanks = vec![("id_number", &mut household.details.id_number)];
             blanks.extend([("phone", &mut household.details.phone), ("bank", &mut household.details.bank)]);
             for _ in 0..MOST_HEIRS {
-                let Some(earlier) = self.replaced_record(&phone, records)? else { break };
+                let replaced = self.records_replaced_by(&phone, records)?;
+                let Some((earlier, others)) = replaced.split_last() else { break };
+                // Only kiosks' calendars say which of those is the latest, and that is too little to send money by.
+                if others.iter().any(|it| !it.details.bank.is_empty() && it.details.bank != earlier.details.bank) {
+                    blanks.retain(|(column, _)| *column != "bank");
+                }
                 let mut inherited = Vec::new();
                 for (column, value) in blanks {
                     let corrected = format!("SELECT 1 FROM corrections WHERE address = ? AND {column} IS NOT NULL");
@@ -76,21 +81,22 @@ impl Books {
         Ok(households)
     }
 
-    /// The record of the phone that this one has replaced in its own household.
-    fn replaced_record<'a>(
+    /// The records of the phones that this one has replaced in its own household. The latest comes last.
+    fn records_replaced_by<'a>(
         &self,
         heir: &str,
         records: &'a BTreeMap<Address, Household>,
-    ) -> Result<Option<&'a Household>> {
+    ) -> Result<Vec<&'a Household>> {
+        let mut replaced = Vec::new();
         for old in index::closed_to(&self.db, heir)? {
             if let Some(heir) = index::entry(&self.db, heir)?
                 && !heir.details.are_erased()
                 && are_one_household(&self.db, &old, &heir)?
             {
-                return Ok(records.get(&parse(&old.address)?));
+                replaced.extend(records.get(&parse(&old.address)?));
             }
         }
-        Ok(None)
+        Ok(replaced)
     }
 
     /// The account that a household uses now, if it has replaced the phone of this one.
@@ -140,7 +146,7 @@ pub(super) fn are_one_household(db: &Connection, old: &Entry, heir: &Entry) -> R
     Ok(has_id_number && has_name && !are_told_apart(db, old, heir)?)
 }
 
-fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
+pub(super) fn are_told_apart(db: &Connection, one: &Entry, other: &Entry) -> Result<bool> {
     let mut query = db.prepare_cached(
         "SELECT 1 WHERE (SELECT is_paid FROM decisions WHERE address = ? AND instr(twins, ?) ORDER BY id DESC LIMIT 1)",
     )?;

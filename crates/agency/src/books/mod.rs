@@ -333,6 +333,7 @@ fn try_to_migrate(db: &mut Connection, migrations: &[&str], left_out: &mut BTree
             }
         }
     }
+    earlier_merges::note_migration(&transaction, before, migrations.len())?;
     if (before + 1..=migrations.len()).contains(&INDEXED_SINCE) {
         index::rebuild(&transaction)?;
     }

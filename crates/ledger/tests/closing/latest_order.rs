@@ -101,6 +101,18 @@ fn a_calendar_that_is_reset_and_corrected_frees_no_quota() {
 }
 
 #[test]
+fn a_closing_by_a_fast_calendar_counts_for_one_day_from_its_correction() {
+    let mut office = Office::new();
+    office.restart(1, MINUTE + 365 * DAY);
+    office.give(order(&office.fixture, 1, 0, 1000), MINUTE + 365 * DAY);
+    office.give(order(&office.fixture, 2, 0, 1000), MINUTE);
+    office.restart(1, MINUTE + DAY - 5);
+    assert_eq!(office.ledger.lattice.closed_accounts().count(), 1);
+    office.restart(1, MINUTE + DAY + 5);
+    assert_eq!(office.ledger.lattice.closed_accounts().count(), 2);
+}
+
+#[test]
 fn a_recall_waits_for_the_end_of_a_bundle() {
     let mut office = Office::new();
     office.open_with_grant(10);

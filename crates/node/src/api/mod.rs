@@ -35,6 +35,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 pub use waiting_payer::WaitingPayerView;
 
+/// The start of 2025, in minutes since 1970. A calendar that shows an earlier time has been reset.
+pub const EARLIEST_MINUTE: u32 = 28_928_160;
+
 pub(crate) use self::reports::Counts;
 
 const LARGEST_BODY: usize = 16 << 10;

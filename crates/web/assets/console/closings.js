@@ -34,19 +34,14 @@ export function closings(_parts, watch) {
  * @param {string} account
  * @param {string} heir
  * @param {boolean} [sameHousehold]
+ * @param {boolean} [reportedLost]
  * @returns {Promise<?Element>}
  */
-export async function close(account, heir, sameHousehold) {
+export async function close(account, heir, sameHousehold, reportedLost) {
   const [whose, whoseHeir] = await describe([account, heir]);
   const question = t("close-confirm", { account: whose, heir: heir === state.node.agency ? t("agency") : whoseHeir });
   if (!confirm([question, ...(await grantsNotDue(account))].join("\n\n"))) return null;
-  const body = { account, heir, same_household: sameHousehold };
-  try {
-    return closingNote(await call("closings", { body }));
-  } catch (/** @type {any} */ error) {
-    if (error.code !== "too-early" || !confirm(t("close-is-lost"))) throw error;
-    return closingNote(await call("closings", { body: { ...body, reported_lost: true } }));
-  }
+  return closingNote(await call("closings", { body: { account, heir, same_household: sameHousehold, reported_lost: reportedLost } }));
 }
 
 /**
@@ -67,7 +62,9 @@ export function heirFields() {
   const options = ["same", "other"].map((value) => h("option", { value }, t(`heir-${value}`)));
   const whose = h("select", { required: true }, h("option", { value: "" }), options);
   const fields = [field(t("close-heir"), heir, t("close-heir-means")), field(t("heir-whose"), whose, t("heir-whose-means"))];
-  return [fields, (account) => close(account, heir.value, whose.value === "same")];
+  // Without such a report, closing an unused account to the agency is a recall, which a thief ends by using the phone.
+  const isLost = () => heir.value.trim() === state.node.agency && confirm(t("close-is-lost"));
+  return [fields, (account) => close(account, heir.value, whose.value === "same", isLost())];
 }
 
 /** @returns {Element} */

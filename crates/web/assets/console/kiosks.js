@@ -86,7 +86,7 @@ function row(listed, outcome) {
     kiosk.quota ? `${count(enrolled)} / ${count(kiosk.quota)}` : "–",
     count(kiosk.households),
     kiosk.last_list ? when(kiosk.last_list) : "–",
-    h("div.row", {}, action("rename", rename), account !== "closed" && certificate && action("certificate-show", async () => certificateCard({ certificate })), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency))),
+    h("div.row", {}, action("rename", rename), account !== "closed" && certificate && action("certificate-show", async () => certificateCard({ certificate })), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency, undefined, true))),
   ];
 }
 

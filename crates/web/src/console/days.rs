@@ -5,15 +5,13 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use kestrel_node::Device;
-use kestrel_node::api::{Problem, minute};
+use kestrel_node::api::{EARLIEST_MINUTE, Problem, minute};
 use kestrel_store::Folder;
 
 use super::refuse;
 
 /// Two calendars that differ by no more than so many minutes agree.
 const SLACK_MINUTES: u32 = 60;
-/// The start of 2025. A calendar that shows an earlier time has been reset, even if the ledger's has been too.
-const EARLIEST_MINUTE: u32 = 28_928_160;
 
 /// The agency's date in minutes since 1970, for every step that cannot be undone. It is refused while the calendar is in doubt.
 pub(super) fn sure_minute(device: &Device<Folder>) -> Result<u32, Problem> {
@@ -30,12 +28,13 @@ pub(super) fn sure_minute(device: &Device<Folder>) -> Result<u32, Problem> {
     Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("date-in-doubt"))
 }
 
-/// A time that puts this node's calendar in doubt: a state root's that it is behind, or that of a ledger in reach.
+/// A time that puts this node's calendar in doubt: that of a ledger in reach, or with none, a state root's that it is behind.
+/// A root may be from a time when the ledger's calendar was fast.
 fn contradiction(own: u32, root: Option<u32>, ledger: Option<u32>) -> Option<u32> {
     if ledger.is_some_and(|ledger| ledger.abs_diff(own) > SLACK_MINUTES) {
         return ledger;
     }
-    let passed = root.unwrap_or(0).max(EARLIEST_MINUTE);
+    let passed = root.filter(|_| ledger.is_none()).unwrap_or(0).max(EARLIEST_MINUTE);
     if passed.saturating_sub(own) > SLACK_MINUTES { Some(passed) } else { None }
 }
 
@@ -86,6 +85,7 @@ mod tests {
             (now - day, Some(now), None, true),
             (now - day, Some(now - 90 * day), Some(now), true),
             (now + day, Some(now), Some(now), true),
+            (now, Some(now + 365 * day), Some(now), false),
             (10, Some(10), Some(10), true),
         ] {
             assert_eq!(contradiction(own, root, ledger).is_some(), is_in_doubt, "{own} {root:?} {ledger:?}");

@@ -19,7 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::jobs::{Job, LINES, Proposed};
 use super::plan::{Agreed, DueRow, Plan};
 use super::programmes::is_new;
-use super::signing::{Mandate, Progress, Run};
+use super::signing::{EarlierMandate, Mandate, Progress, Run};
 use super::{Console, refuse, shown};
 
 /// A million rows, with names.
@@ -225,7 +225,7 @@ pub(super) async fn pay(
     let (terms, file) = terms.with_body(file);
     console.office.books(|books, _| books.check_register()).await?;
     let paying = console.paying.clone().lock_owned().await;
-    let (mandate, plan, held) = match job.mandate::<Mandate>()? {
+    let (mandate, plan, held) = match saved_mandate(&console, &job, &terms, &file).await? {
         Some(mandate) => {
             let agreed = Agreed { seen_reasons: Some(mandate.seen_reasons.clone()), due: Some(mandate.due) };
             let mut plan = Plan::of(&console, &terms, agreed, file).await?;
@@ -249,6 +249,17 @@ pub(super) async fn pay(
         Some((Ok::<_, Infallible>(line), Some(run).filter(|_| !progress.is_last())))
     });
     Ok(([(header::CONTENT_TYPE, LINES)], Body::from_stream(lines)))
+}
+
+/// What an earlier attempt has set out to pay, even if that was before an upgrade.
+async fn saved_mandate(console: &Console, job: &Job, terms: &Terms, file: &Bytes) -> Result<Option<Mandate>, Problem> {
+    if let Ok(mandate) = job.mandate() {
+        return Ok(mandate);
+    }
+    let Some(earlier) = job.mandate::<EarlierMandate>()? else { return Ok(None) };
+    let mandate = earlier.upgrade(&Plan::of(console, terms, Agreed::default(), file.clone()).await?);
+    job.save_mandate(console, &mandate).await?;
+    Ok(Some(mandate))
 }
 
 /// What the confirmed rows of a round that is being proposed override. Its approval covers no reason that comes later.

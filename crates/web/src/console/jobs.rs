@@ -88,10 +88,13 @@ impl<S: Sync> FromRequestParts<S> for Job {
 impl Job {
     /// What an earlier attempt has saved.
     pub fn mandate<T: DeserializeOwned>(&self) -> Result<Option<T>, Problem> {
-        let mandate = self.mandate.as_deref().map(postcard::from_bytes).transpose();
-        mandate.map_err(|_| {
-            refuse("another version has begun this order: check it, and approve it again", "other-version")
-        })
+        match self.mandate.as_deref().map(postcard::take_from_bytes) {
+            None => Ok(None),
+            Some(Ok((mandate, []))) => Ok(Some(mandate)),
+            Some(_) => {
+                Err(refuse("another version has begun this order: check it, and approve it again", "other-version"))
+            }
+        }
     }
 
     /// Call it before the first change.

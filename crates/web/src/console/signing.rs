@@ -64,6 +64,25 @@ impl Mandate {
     }
 }
 
+/// A [`Mandate`] in books of version 16 or earlier.
+#[derive(Deserialize)]
+pub(super) struct EarlierMandate {
+    lines: BTreeSet<u64>,
+    /// The stopped phones whose rows were confirmed. A confirmation covered every other reason, whenever it came.
+    despite_stop: BTreeSet<Address>,
+}
+
+impl EarlierMandate {
+    /// The `plan` must be on the call's own terms, with nothing agreed.
+    pub fn upgrade(self, plan: &Plan) -> Mandate {
+        let mut covered = plan.overridden.clone();
+        for (_, row) in plan.unsigned.iter().filter(|(_, row)| !self.despite_stop.contains(&row.to)) {
+            covered.entry(row.line).and_modify(|holds| holds.retain(|hold| !matches!(hold, Fault::Stopped(_))));
+        }
+        Mandate { lines: self.lines, seen_reasons: SeenReasons::of(&covered), due: plan.round.due }
+    }
+}
+
 pub(super) struct Run {
     console: Arc<Console>,
     /// It is lent to each turn, and is gone if the node has stopped during one.
