@@ -318,6 +318,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Keeping two records apart lost what was known of one](shared-phones.md) |
 | | [A failed write or a damaged file was taken for "all clear"](damage-taken-for-all-clear.md) |
 | | [A restart took back what a full disk could not store](news-on-a-full-disk.md) |
+| | [What the fixes to full disks and key files had opened, or left open](review-of-the-disk-fixes.md) |
 | | [A stand-in deleted a full stall's notes](stand-in-deleted-notes.md) |
 | | [What an independent test found in the new features](finds-in-the-new-features.md) |
 | | [An agency that had lost its books paid a lost phone](lost-phones-on-the-chain.md) |

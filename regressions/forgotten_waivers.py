@@ -101,5 +101,28 @@ def command_line_calls_a_waived_debt_repaid(binary: Path, trigger: bool) -> tupl
         return "30.00 has been repaid" not in said, f"`kestrel history` says: {said}"
 
 
+@case
+def overrule_that_risks_no_money_repays_a_waived_debt(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A full node has shown that her debt is waived, and is restored with her guard while she is cut off. With the
+    trigger she then asks to see her balance, of which the page says "You lose nothing"."""
+    with running(binary, "fp-s fp'-G s-G fp-G c-fp c-G") as mesh:
+        payer, stall = mesh["fp s"]
+        sale = run_into_debt(mesh, "fp")
+        payer.back_up()
+        payer.ready()
+        assert stall.ask(f"history/{sale}/waive", {})[0] == 200
+        need(lambda: payer.money().get("owed") == 0 and payer.call("debts") == [], "end of the debt")
+        forget_the_road(mesh, "fp-G s-G c-G")
+        time.sleep(10)
+        payer.restart("old")
+        payer.ready()
+        time.sleep(3)
+        mesh.pass_hours(1)
+        need(lambda: payer.status()["can_overrule"], "offer of an overrule")
+        if trigger:
+            assert payer.ask("wallet/overrule", {"confirm": True, "wait": "income"})[1]["overruled"] == "income"
+        return earn_and_return(mesh, payer)
+
+
 if __name__ == "__main__":
     main()

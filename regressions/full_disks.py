@@ -3,6 +3,7 @@
 
 import datetime
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rigs.cases import case, main
@@ -10,8 +11,9 @@ from rigs.lost_sales import buy
 from rigs.quota import restart_under_quota
 from rigs.sales import scan, show_request, sign, till, tills_advice
 from rigs.waiting import need, poll
-from rigs.waived_debts import earn_and_return, forget_the_road, run_into_debt
-from rigs.world import GRANT, running
+from rigs.waived_debts import DEBT, earn_and_return, forget_the_road, run_into_debt
+from rigs.world import GRANT, running, told
+from slow_hardware import restart_on_slow_disk
 
 
 def hear_of_a_rival_and_restart(binary: Path, name: str, is_full: bool) -> tuple[bool, str]:
@@ -21,7 +23,7 @@ def hear_of_a_rival_and_restart(binary: Path, name: str, is_full: bool) -> tuple
         forget_the_road(mesh, f"{name}-G F-G p-G p'-G q-G F-{name} q-{name}")
         time.sleep(20)
         sale = buy(cheat, stall, "rice", 9000)
-        need(lambda: stall.entry(sale).get("claimed"), "claim")
+        need(lambda: stall.entry(sale).get("claimed") and till(stall, "rice", 9000).get("paid"), "claim")
         cheat.kill()
         copy.pay(kiosk, GRANT)
         if is_full:
@@ -29,9 +31,7 @@ def hear_of_a_rival_and_restart(binary: Path, name: str, is_full: bool) -> tuple
         mesh.heal(f"F-{name}")
         warnings = ("risky", "refuse")
         before = poll(lambda: till(stall, "rice", 9000).get("advice"), lambda it: it in warnings, 50)
-        if before not in warnings:
-            assert is_full
-            return True, "her till gives no warning that her disk has no room for"
+        assert before in warnings, "her till gives no warning"
         mesh.cut(f"F-{name}")
         stall.kill()
         full.unlink(missing_ok=True)
@@ -132,6 +132,118 @@ def full_disk_calls_an_honest_code_unpaid(binary: Path, trigger: bool) -> tuple[
         scan(stall, first, sales[first])
         status, answer = scan(stall, second, sales[second])
         return status in (200, 507), f"the second code gets {status} {answer.get('code')}: {answer.get('detail')}"
+
+
+@case
+def overrule_accepts_the_double_spend_that_was_refused(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off light stall hears of a sale's rival, with the trigger on a full disk. She restarts, and runs `kestrel
+    overrule`, as her status tells her to if she wants to trade."""
+    with running(binary, "p-s p'-F F-s q-s s-G F-G p-G p'-G q-G") as mesh:
+        cheat, copy, kiosk, stall = mesh["p p' F s"]
+        full = restart_under_quota(mesh, stall)
+        forget_the_road(mesh, "s-G F-G p-G p'-G q-G F-s q-s")
+        time.sleep(20)
+        sale = buy(cheat, stall, "rice", 9000)
+        need(lambda: stall.entry(sale).get("claimed") and till(stall, "rice", 9000).get("paid"), "claim")
+        cheat.kill()
+        copy.pay(kiosk, GRANT)
+        if trigger:
+            full.touch()
+        mesh.heal("F-s")
+        before = poll(lambda: till(stall, "rice", 9000).get("advice"), lambda it: it in ("risky", "refuse"), 50)
+        assert before in ("risky", "refuse")
+        mesh.cut("F-s")
+        stall.kill()
+        full.unlink(missing_ok=True)
+        stall.start()
+        mesh.heal("q-s")
+        stall.ready()
+        assert tills_advice(stall, "rice", 9000) != "accept"
+        said = mesh.run("overrule", "--data", stall.data)
+        after = tills_advice(stall, "rice", 9000)
+        return after != "accept", f"the till said {before}, and says {after} after: {said.stderr} {said.stdout}"
+
+
+@case
+def kiosk_that_has_lost_its_warnings_passes_a_double_spend(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off kiosk is paid all of a cheat's money, with the trigger on a full disk, and restarts. The cheat's other
+    phone then buys from a light stall, who asks that kiosk."""
+    with running(binary, "p-s p'-F F-s s-G F-G p-G p'-G") as mesh:
+        cheat, copy, kiosk, stall = mesh["p p' F s"]
+        full = restart_under_quota(mesh, kiosk)
+        forget_the_road(mesh, "s-G F-G p-G p'-G F-s p-s")
+        time.sleep(20)
+        sale = cheat.order(stall, 9000, until=(202,))[1]["id"]
+        if trigger:
+            full.touch()
+        rival = copy.order(kiosk, GRANT, until=(201, 202))[1]["id"]
+        need(lambda: kiosk.payment(rival), "rival at the kiosk", 40)
+        copy.kill()
+        time.sleep(3)
+        kiosk.kill()
+        full.unlink(missing_ok=True)
+        kiosk.start()
+        mesh.heal("F-s")
+        kiosk.ready()
+        time.sleep(10)
+        mesh.heal("p-s")
+        entry = stall.advice(sale)
+        seen = f"lost warnings: {kiosk.status().get('has_lost_warnings')}. She is told {told(entry)}"
+        return entry.get("advice") != "accept", seen
+
+
+@case
+def restart_after_a_full_disk_lets_a_debtor_spend_what_is_due(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off payer owes 30.00, and has nothing. She is paid 50.00, with the trigger on a full disk. She makes room,
+    restarts, and then orders a payment of 50.00."""
+    with running(binary, "p-s p'-G s-G p-G c-p c-G") as mesh:
+        payer, customer = mesh["p c"]
+        full = restart_under_quota(mesh, payer)
+        run_into_debt(mesh, "p")
+        forget_the_road(mesh, "p-G s-G c-G")
+        if trigger:
+            full.touch()
+        customer.order(payer, 5000, until=(201, 202))
+        time.sleep(8)
+        payer.kill()
+        full.unlink(missing_ok=True)
+        payer.start()
+        payer.ready()
+        need(lambda: payer.money().get("balance"), "income")
+        time.sleep(10)
+        status, _ = payer.order(customer, 5000)
+        money = payer.money()
+        return status != 201, f"her order gets {status}. She has {money['balance']}, and owes {money['owed']} of {DEBT}"
+
+
+def kill_during_a_sale(binary: Path, name: str, is_mid_sale: bool) -> tuple[bool, str]:
+    with running(binary, f"p-{name} h-p {name}-G p-G") as mesh, ThreadPoolExecutor() as pool:
+        payer, stall = mesh[f"p {name}"]
+        stall.keeps_guard = True
+        restart_on_slow_disk(mesh, stall).write_bytes(bytes(50))
+        forget_the_road(mesh, f"{name}-G p-G")
+        time.sleep(15)
+        sale, deadline = pool.submit(payer.pay, stall, 500), time.monotonic() + 4
+        while time.monotonic() < deadline and not (is_mid_sale and (stall.data / "news.unsaved").exists()):
+            time.sleep(0.002)
+        stall.restart()
+        stall.ready()
+        sale.result()
+        buy(payer, stall, "rice", 800)
+        advice, status = tills_advice(stall, "rice", 800), stall.status()
+        return advice == "accept", f"the next sale is {advice}, and has_lost_warnings {status.get('has_lost_warnings')}"
+
+
+@case
+def kill_during_a_sale_is_taken_for_a_full_disk(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A cut-off light stall has room, and syncs in 50 ms. She is killed, with the trigger while she stores a sale."""
+    return kill_during_a_sale(binary, "s", trigger)
+
+
+@case
+def kill_during_a_full_stalls_sale_is_taken_for_a_full_disk(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The same on a full node."""
+    return kill_during_a_sale(binary, "fs", trigger)
 
 
 if __name__ == "__main__":

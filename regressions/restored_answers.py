@@ -15,6 +15,7 @@ from rigs.lost_sales import buy, spend_all_in_town
 from rigs.sales import tills_advice
 from rigs.stalls import set_last_day
 from rigs.waiting import need, poll
+from rigs.waived_debts import forget_the_road
 from rigs.world import GRANT, Mesh, Phone, has, pay_often, running, settled, told
 
 
@@ -188,6 +189,59 @@ def old_disk_calls_a_flagged_account_good(binary: Path, trigger: bool) -> tuple[
         flagged = stall.ask("standings")[1].get("flagged")
         seen = f"the standing gets {status} {answer.get('standing')}, and the list has {flagged} accounts"
         return answer.get("standing") != "good" and flagged != 0, seen
+
+
+def move_data_to_a_volume(mesh: Mesh, stall: Phone) -> Path:
+    volume = mesh.folder / "volume"
+    volume.mkdir()
+    stall.data = volume / "data"
+    return volume
+
+
+@case
+def old_volume_raises_the_limit_of_a_service(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A service has `--guard` on another disk. She lowers her limit, and the volume with her data folder is restored.
+
+    With the trigger the node has made the guard's folder itself, and in the control that existed before.
+    """
+    with running(binary, "s-G p-G p-s", off="s") as mesh:
+        payer, stall = mesh["p s"]
+        volume, guard = move_data_to_a_volume(mesh, stall), mesh.folder / "guard"
+        stall.flags += ["--guard", str(guard)]
+        if not trigger:
+            guard.mkdir()
+        with as_a_service(mesh, stall, is_read_only=True):
+            assert stall.ask("wallet/limit", {"limit": 50_000}, method="PUT")[0] == 200
+            stall.stop()
+            shutil.copytree(volume, mesh.folder / "snapshot")
+            stall.start()
+            stall.ready()
+            assert stall.ask("wallet/limit", {"limit": 1000}, method="PUT")[0] == 200
+            forget_the_road(mesh, "s-G p-G")
+            stall.stop()
+            shutil.rmtree(volume)
+            shutil.copytree(mesh.folder / "snapshot", volume)
+            stall.start()
+            stall.ready()
+        advice, limit = stall.advice(payer.pay(stall, 40_000), 100)["advice"], stall.call("wallet")["limit"]
+        return limit <= 1000, f"her limit of 1000 is {limit}, and a provisional sale of 40000 is {advice}"
+
+
+@case
+def read_only_folder_takes_the_pin_of_a_service(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A service sets a PIN, and restarts. With the trigger the folder above her data folder is read-only by then."""
+    with running(binary, "s-G", off="s") as mesh:
+        stall = mesh.nodes["s"]
+        volume = move_data_to_a_volume(mesh, stall)
+        with as_a_service(mesh, stall, is_read_only=True):
+            assert stall.ask("wallet/pin", {"pin": "4711"}, method="PUT")[0] == 200
+            stall.stop()
+            volume.chmod(0o555 if trigger else 0o755)
+            stall.start()
+            stall.ready()
+            status, _ = stall.order(mesh.nodes["G"], 100, until=(201, 403))
+        volume.chmod(0o755)
+        return status == 403, f"a payment without the PIN gets {status}"
 
 
 if __name__ == "__main__":

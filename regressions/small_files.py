@@ -13,6 +13,8 @@ from rigs.sales import show_request, till, tills_advice
 from rigs.waiting import need, poll
 from rigs.world import running, settled
 
+PAGE = 4096
+
 
 @case
 def request_opened_on_a_full_disk_is_forgotten(binary: Path, trigger: bool) -> tuple[bool, str]:
@@ -138,6 +140,33 @@ def small_files_of_format_11_open_whole(binary: Path, trigger: bool) -> tuple[bo
             all(Path(f"{stall.keys}/4.key.{it}").read_bytes().startswith(b"checksum") for it in ("limit", "callers")),
         ]
         return seen == ["Two kilos", 500, 409, 700, {"name": "Amina"}, [403, 200], False, True], str(seen)
+
+
+@case
+def bad_page_lets_one_payment_answer_two_requests(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """A stall counts a payment, and is killed. With the trigger her wallet log's last page is then zeros."""
+    with running(binary, "p-G s-G") as mesh:
+        payer, stall = mesh["p s"]
+        for key in ("rice", "oil"):
+            till(stall, key, 500)
+        sale = payer.pay(stall, 500)
+        stall.see_final(sale)
+        settled(stall)
+        time.sleep(5)
+        log = stall.data / f"wallet-{stall.address}.log"
+        before = log.stat().st_size
+        assert stall.ask("requests/rice/answer", {"id": sale}, method="PUT")[0] == 200
+        time.sleep(15)
+        stall.kill()
+        content = log.read_bytes()
+        last_page = (len(content) - 1) // PAGE * PAGE
+        if trigger:
+            log.write_bytes(content[:last_page].ljust(len(content), b"\0"))
+        stall.start()
+        stall.ready()
+        oil = stall.ask("requests/oil/answer", {"id": sale}, method="PUT")[0]
+        paid = till(stall, "rice", 500)["paid"]
+        return oil == 409, f"the log grew from {before} to {len(content)}. Oil gets {oil}, and rice has {paid} paid"
 
 
 if __name__ == "__main__":

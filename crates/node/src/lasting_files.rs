@@ -16,15 +16,15 @@ pub(crate) struct LastingFiles<'a> {
 
 impl LastingFiles<'_> {
     /// `KEY.KIND`, or if the key's folder is read-only, `KIND-ADDRESS` in the guard's folder or beside the data folder.
-    /// One that exists comes first, since the guard's folder is made only during the first start.
+    pub fn best_place(&self, kind: &str) -> Result<PathBuf, BadFile> {
+        let writable = self.places(kind)?.into_iter().find(|place| can_keep_limit_copy(place));
+        writable.map_or_else(|| self.beside_key(kind), Ok)
+    }
+
+    /// The same, but a file that an earlier start has put in another place comes first.
     pub fn place(&self, kind: &str) -> Result<PathBuf, BadFile> {
-        let (beside_key, name) = (self.beside_key(kind)?, format!("{kind}-{}", self.owner));
-        let data = files::at(self.data, || std::path::absolute(self.data))?;
-        let mut beside_data = data.components().as_path().as_os_str().to_owned();
-        beside_data.push(format!(".{name}"));
-        let places = [Some(beside_key.clone()), self.guard.map(|guard| guard.join(&name)), Some(beside_data.into())];
-        let writable = Vec::from_iter(places.into_iter().flatten().filter(|place| can_keep_limit_copy(place)));
-        Ok(writable.iter().find(|place| place.exists()).or(writable.first()).cloned().unwrap_or(beside_key))
+        let in_use = self.places(kind)?.into_iter().find(|place| place.exists() && can_keep_limit_copy(place));
+        in_use.map_or_else(|| self.best_place(kind), Ok)
     }
 
     /// The copy of the agency's notice. It starts as the one that was installed with the key.
@@ -36,10 +36,20 @@ impl LastingFiles<'_> {
         Ok(copy)
     }
 
-    /// The PIN's file. One that was installed with the key goes on locking the wallet.
+    /// The PIN's file. One in a folder that cannot be written goes on locking the wallet.
     pub fn pin(&self) -> Result<PathBuf, BadFile> {
-        let installed = self.beside_key("pin")?;
-        if installed.exists() { Ok(installed) } else { self.place("pin") }
+        self.places("pin")?.into_iter().find(|place| place.exists()).map_or_else(|| self.best_place("pin"), Ok)
+    }
+
+    /// The best comes first.
+    fn places(&self, kind: &str) -> Result<Vec<PathBuf>, BadFile> {
+        let name = format!("{kind}-{}", self.owner);
+        let data = files::at(self.data, || std::path::absolute(self.data))?;
+        let mut beside_data = data.components().as_path().as_os_str().to_owned();
+        beside_data.push(format!(".{name}"));
+        let places =
+            [Some(self.beside_key(kind)?), self.guard.map(|guard| guard.join(&name)), Some(beside_data.into())];
+        Ok(places.into_iter().flatten().collect())
     }
 
     fn beside_key(&self, kind: &str) -> Result<PathBuf, BadFile> {

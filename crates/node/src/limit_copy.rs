@@ -9,7 +9,7 @@ use crate::lasting_files::LastingFiles;
 
 /// Where a node keeps the copy.
 pub(crate) fn choose(lasting: &LastingFiles) -> Result<PathBuf, BadFile> {
-    let (beside_key, copy) = (path(lasting.key_file)?, lasting.place("limit")?);
+    let (beside_key, copy) = (path(lasting.key_file)?, lasting.best_place("limit")?);
     let in_data = lasting.data.join(format!("limit-{}", lasting.owner));
     // The key may have been restored, or have had a lower limit, before it was installed there.
     let has_own_limit = limit_origin_in(&beside_key).is_some_and(|origin| origin != LimitOrigin::Default);

@@ -289,8 +289,10 @@ impl<D: Disk> Wallet<D> {
         self.poll_awaited_root(node, cx);
         self.poll_awaited_income(node, cx);
         self.update_old_disk_record(node, cx);
-        let lacks_finality =
-            self.lacks_earlier_finality(node, cx) || node.is_behind_other_role() || self.lacks_guarded_waiver(node);
+        let lacks_finality = self.lacks_earlier_finality(node, cx)
+            || node.is_behind_other_role()
+            || self.lacks_guarded_waiver(node)
+            || self.news.is_lost();
         if let Some(account) = &mut self.account {
             account.owner.set_lacks_finality(lacks_finality);
         }

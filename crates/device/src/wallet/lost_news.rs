@@ -70,9 +70,11 @@ impl<D: Disk> Wallet<D> {
             || !owner.unlogged_for_advice().is_empty()
     }
 
-    /// Call it after the logs have been written, and before any client is answered.
+    /// Call it before any client is answered, but only once a write has been refused or all have been tried.
+    /// News that merely waits for its turn must leave no marker, or a kill would be taken for a full disk.
     pub(crate) fn mark_unsaved_news(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         if matches!(self.news, News::Saved)
+            && cx.failure.is_none()
             && self.has_unsaved_news(node, cx)
             && let Ok(mut marker) = cx.disk.open(MARKER)
         {

@@ -175,7 +175,9 @@ impl<D: Disk> Wallet<D> {
         self.sync_signed(cx);
         if cx.failure.is_none() {
             node.role.write(cx);
-            self.mark_unsaved_news(node, cx);
+            if cx.storage_full {
+                self.mark_unsaved_news(node, cx);
+            }
         }
     }
 

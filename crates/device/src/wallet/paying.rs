@@ -318,6 +318,9 @@ impl<D: Disk> Wallet<D> {
             self.sync_signed(cx);
             cx.has_news = true;
         }
+        if self.owner().is_some_and(|owner| !owner.unlogged_for_advice().is_empty()) {
+            self.mark_unsaved_news(node, cx);
+        }
         is_complete && !self.review_unpaid_sales(node, cx)
     }
 

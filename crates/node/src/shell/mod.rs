@@ -114,6 +114,10 @@ impl Node {
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
         let (guard, owner) = (config.guard.as_deref(), identity.address());
+        if let Some(folder) = guard {
+            // Lasting files can go only into a folder that exists. Opening the guard reports a failure.
+            _ = Folder::create(folder);
+        }
         let lasting = config.key_file.as_deref().map(|key_file| LastingFiles { key_file, guard, data: &data, owner });
         let limit_copy = lasting.as_ref().map(limit_copy::choose).transpose()?;
         let notice_copy = lasting.as_ref().map(LastingFiles::notice).transpose()?;

@@ -214,7 +214,7 @@ impl<D: Disk> Wallet<D> {
         account.write(node.role.network(), LogEntry::Answered(*send, request)).map_err(|_| Refusal::StorageFull)?;
         account.owner.note_change(number);
         cx.has_news = true;
-        cx.note_sync(account.log.sync_without_copies());
+        cx.note_sync(account.sync());
         Ok(true)
     }
 
