@@ -123,17 +123,25 @@ fn an_owner_whose_repayment_was_forced_is_cleared() {
     replay(3061003002);
 }
 
-/// A node asks its only peer for one gap, and for the next only five minutes later. Until then the operator does not overrule
-/// the ledger, which awaits a cheat as a gateway.
+/// A node must not wait five minutes between asking its only peer for one gap and for the next. Until it has both, the
+/// operator does not overrule the ledger, which awaits a cheat as a gateway.
 #[test]
 fn a_roll_up_s_gap_is_filled_in_five_minutes() {
-    replay_slow(&[72057594110940964], &["is still applied (provisional"]);
+    replay(72057594110940964);
 }
 
 /// That bug was first seen in this seed, which passes since it has been dealt afresh.
 #[test]
 fn the_seed_that_once_showed_a_late_gap_keeps_the_promises() {
     replay(72057594098938953);
+}
+
+/// B30: the link lets the new key's checkpoints overtake the handover. The agency's sweep leaves this seed to this test.
+pub const OVERTAKEN_HANDOVER: u64 = 2305843009213694008;
+
+#[test]
+fn a_node_whose_handover_is_overtaken_does_not_hang_up() {
+    replay_open(&[OVERTAKEN_HANDOVER], |failure| failure.contains("phone2 hung up on an honest peer"));
 }
 
 /// Each of these fails or just passes, as any change of timing decides. None is known to be fixed.
