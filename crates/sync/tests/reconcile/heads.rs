@@ -113,9 +113,8 @@ fn a_list_that_is_cut_short_ends_no_dispute() {
     assert!(ends[0].review_disputes() && ends[0].is_in_dispute(Ref(100)));
 }
 
-/// Two ledger processes have one key, so the second's backlog is taken for a later description of the first's.
+/// Two ledger processes have one key, and the second's backlog must not pass for a later description of the first's.
 #[test]
-#[should_panic(expected = "the first backlog has been forgotten")]
 fn backlog_of_one_ledger_process_outlasts_the_other_s() {
     let mut world = World::new(3);
     let mut ends = halves(&mut world, 100);
