@@ -348,3 +348,6 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [A wallet paid a debt that its owner had been shown as waived](forgotten-waivers.md) |
 | | [What a power cut or a second guard lost](power-cuts-and-guards.md) |
 | | [What the fixes to recalls, rounds and calendars broke](regressions-of-the-agencys-fixes.md) |
+| | [An order that waited was carried out after its reason had ended](orders-that-wait.md) |
+| | [An old disk forgot exclusions, erasures and orders](exclusions-on-the-chain.md) |
+| | [Five reports that were false](reports-that-were-false.md) |

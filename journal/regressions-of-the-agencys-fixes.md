@@ -1,6 +1,6 @@
 # What the fixes to recalls, rounds and calendars broke
 
-**Found by** an independent test that read [those](judged-when-signed.md) [four](recalls-wait-for-the-last-day.md) [sets](date-in-doubt.md) of [fixes](what-the-officer-was-not-asked.md), and ran its cases beside 7fb22dc0. Seven were regressions, and two are gaps that are still open.
+**Found by** an independent test that read [those](judged-when-signed.md) [four](recalls-wait-for-the-last-day.md) [sets](date-in-doubt.md) of [fixes](what-the-officer-was-not-asked.md), and ran its cases beside 7fb22dc0. Seven were regressions, and two were gaps.
 
 ## A cash-out went to a bank account that the stall had replaced
 Two phones with different bank accounts were closed to a third with none, which inherited from the most senior.
@@ -31,9 +31,8 @@ It asked about a loss only after `too-early`. With a date in doubt it was refuse
 **Fix.** The form asks first whenever the heir is the agency. Stopping a kiosk counts as such a report.
 **Tests.** `taking-back.test.js` has the question, and two cases in `closed_phones.py` have the calls that follow it.
 
-## Open
-- An order that waits for the ledger hands a balance to an heir that is reported lost since: `waiting_order_hands_a_balance_to_an_heir_stolen_since`. The sender of orders does not know the reports, and a withheld order leaves its own stolen phone open.
-- A recall is shown as `lapsed` before the ledger has the longer notice, and a ledger that starts first carries it out: `recall_that_is_shown_as_lapsed_is_carried_out`. The ledger would have to ask for every recall again after a start.
+## Two orders that waited
+Those were [fixed later](orders-that-wait.md).
 
 ## Tests that had become weaker
 - `running_round_misses_a_kiosks_payment` raced the round, and passed when nothing was signed. The agency is now paused while the kiosk pays, the round has 104,000 rows, and it must be under way.

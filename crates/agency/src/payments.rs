@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use kestrel_lattice::debts::{is_forfeit_payout, is_return};
-use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
-use kestrel_wallet::name_key::ENCRYPTED_LOST_PHONE;
-use kestrel_wallet::name_key::{ENCRYPTED_PROGRAMME, NameKey};
+use kestrel_lattice::{Address, Block, Body, FORWARDING_MINUTE, Network, Posting, Purpose};
+use kestrel_wallet::name_key::{ENCRYPTED_EXCLUSION, ENCRYPTED_LOST_PHONE, ENCRYPTED_PROGRAMME, NameKey};
 use kestrel_wallet::names::{PaymentName, Series};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -33,6 +32,9 @@ pub struct Labels {
     /// 1970 and to the minute. That is null if the node does not know. An earlier version's export has no such list or column.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled_by: Option<Vec<(u64, Option<u64>)>>,
+    /// Whether an export's table tells refunds and inheritances from payments. An earlier version's does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tells_refunds: bool,
 }
 
 /// Writes that table, a checkpoint at a time.
@@ -41,6 +43,7 @@ pub struct PaymentTable {
     currency: String,
     names: BTreeMap<Series, String>,
     settled_by: Option<BTreeMap<u64, Option<u64>>>,
+    tells_refunds: bool,
 }
 
 impl Labels {
@@ -50,7 +53,7 @@ impl Labels {
         let programmes: Vec<String> = names(Kind::Programme);
         let on_chain = |name| hex::encode(key.encrypt(Name::new(Kind::Programme, name).series()).0);
         let encrypted = programmes.iter().map(|name| (on_chain(name), name.clone())).collect();
-        Self { currency, programmes, mints: names(Kind::Mint), encrypted, settled_by: None }
+        Self { currency, programmes, mints: names(Kind::Mint), encrypted, ..Self::default() }
     }
 
     /// Drops the dates that say nothing of these checkpoints.
@@ -75,7 +78,13 @@ impl PaymentTable {
             }
         }
         let settled_by = labels.settled_by.clone().map(BTreeMap::from_iter);
-        Self { network: network.clone(), currency: labels.currency.clone(), names, settled_by }
+        Self {
+            network: network.clone(),
+            currency: labels.currency.clone(),
+            names,
+            settled_by,
+            tells_refunds: labels.tells_refunds,
+        }
     }
 
     /// The file's first lines.
@@ -142,6 +151,7 @@ impl PaymentTable {
     }
 
     fn kind(&self, block: &Block, payee: Address, series: Option<Series>) -> &'static str {
+        let is_forwarded = matches!(block.body, Body::Send { minute: FORWARDING_MINUTE, .. });
         match (block.body.purpose(), series) {
             _ if matches!(block.body, Body::Mint { .. }) => "mint",
             (purpose, _) if is_return(&self.network, &block.account, &payee, purpose) => "return",
@@ -152,9 +162,12 @@ impl PaymentTable {
             (_, Some(cash_out::SERIES)) => "retirement",
             (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
             (_, Some(series)) if series.0[0] == ENCRYPTED_LOST_PHONE => "lost-phone",
+            (_, Some(series)) if series.0[0] == ENCRYPTED_EXCLUSION && payee == block.account => "exclusion",
             (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",
             (Some(Purpose::Name(_)), _) => "reimbursement",
             _ if payee == self.network.agency_address() => "to-agency",
+            (Some(Purpose::Refunds(_)), _) if self.tells_refunds => "refund",
+            (None, _) if is_forwarded && self.tells_refunds => "inheritance",
             _ => "payment",
         }
     }

@@ -9,7 +9,7 @@ use kestrel_wallet::name_key::NameKey;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
 
 use crate::PaidGrant;
-use crate::books::{Books, Error};
+use crate::books::{Books, Details, Error};
 use crate::grants::Kind;
 use crate::returns::LastReturns;
 use crate::spreadsheet::{self, Spreadsheet};
@@ -96,7 +96,8 @@ impl Statement {
                 .entry(series)
                 .or_insert_with(|| series.and_then(|series| catalogue.name_of(&series)).unwrap_or_default());
             let details = books.details(payee)?;
-            let people = details.as_ref().map(|details| details.members.to_string()).unwrap_or_default();
+            let people =
+                details.as_ref().and_then(Details::known_members).map(|people| people.to_string()).unwrap_or_default();
             let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));
             let (payee, id) = (payee.to_string(), grant.id.to_string());
             // A donor adds up the amounts, so they leave out what has come back.

@@ -79,11 +79,11 @@ fn order_closing(mesh: &mut Mesh, account: usize, heir: usize, uncollected: Opti
     mesh.cut(LEDGER, AGENCY);
 }
 
-fn record_at_ledger(mesh: &mut Mesh, orders: Vec<ClosingInstruction>) {
+fn record_at_ledger(mesh: &mut Mesh, orders: Vec<impl Into<HeldOrder>>) {
     let mut report = mesh[LEDGER].settlement().unwrap().clone();
-    for instruction in orders {
-        let held = HeldOrder { instruction, until: u64::MAX, is_confirmed: true };
-        Arc::make_mut(&mut report.closing_orders).insert(instruction.account, held);
+    for order in orders {
+        let held = HeldOrder { until: u64::MAX, ..order.into() };
+        Arc::make_mut(&mut report.closing_orders).insert(held.instruction.account, held);
     }
     mesh[LEDGER].set_settlement(report);
 }

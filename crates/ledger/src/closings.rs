@@ -74,10 +74,6 @@ fn merge(held: Option<&HeldOrder>, new: HeldOrder) -> HeldOrder {
     HeldOrder { until: held.until.max(new.until), ..if is_taken { new } else { *held } }
 }
 
-fn confirmed(instruction: ClosingInstruction) -> HeldOrder {
-    HeldOrder { instruction, until: instruction.order.last_checkpoint, is_confirmed: true }
-}
-
 /// What a database of format 4 has in its notes.
 fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
     let mut record = ClosingRecord::default();
@@ -88,7 +84,7 @@ fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
             Note::Closing(_, order) if order.heir == network.agency_address() => {}
             // A `close` that no node admits would stop its checkpoint from ever counting, so a note is not taken on trust.
             Note::Closing(account, order) if order.closes(network, &account) => {
-                record.orders.push(confirmed(ClosingInstruction::without_terms(account, order)));
+                record.orders.push(ClosingInstruction::without_terms(account, order).into());
             }
             _ => {}
         }
@@ -127,7 +123,7 @@ pub(crate) struct Closings {
     most_blocks: usize,
     /// The ledger's calendar, in minutes since 1970.
     pub minute: u32,
-    /// The same for the end of the notice's last day for cashing out.
+    /// The same for the end of the notice's last day for cashing out. With none, recalls wait.
     pub cashing_out_ends: Option<u32>,
     clock: QuotaClock,
     /// The last entry that this process has followed, and the last that has a record.
@@ -167,10 +163,10 @@ impl Closings {
         }
     }
 
-    /// Takes an order that the agency has signed.
-    pub fn add(&mut self, instruction: ClosingInstruction) {
-        let merged = merge(self.unrecorded.orders.get(&instruction.account), confirmed(instruction));
-        self.unrecorded.orders.insert(instruction.account, merged);
+    /// Takes an order that the agency has signed, and has now given or withheld.
+    pub fn add(&mut self, order: HeldOrder) {
+        let merged = merge(self.unrecorded.orders.get(&order.instruction.account), order);
+        self.unrecorded.orders.insert(order.instruction.account, merged);
     }
 
     /// Takes the records of entries that are in the database.
@@ -209,7 +205,7 @@ impl Closings {
     /// Forgets what is over, takes over the notes of format 4, and works out what the entries lack.
     pub fn review<S: BlockStore>(&mut self, lattice: &Lattice<S>, cache: &mut NoteCache, now: Duration) {
         let noted = from_notes(&cache.notes, lattice.network());
-        noted.orders.iter().for_each(|held| self.add(held.instruction));
+        noted.orders.iter().for_each(|held| self.add(*held));
         self.unrecorded.closed.extend(noted.closed);
 
         let (recorded, unrecorded) = (&mut self.recorded, &mut self.unrecorded);

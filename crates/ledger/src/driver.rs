@@ -142,7 +142,9 @@ impl Driver {
             // After a flat battery the calendar is behind the last root.
             let minute = kestrel_node::api::minute().max(device.state_root().map_or(0, |root| root.minute));
             settlement.hear_closing_orders(device.take_closing_orders(), minute);
-            settlement.hear_end_of_cashing_out(device.end_of_cashing_out());
+            // An agency that is out of reach may have lengthened the programme, and a recall can wait until it is heard.
+            let cashing_out_ends = if device.knows_withheld_orders() { device.end_of_cashing_out() } else { None };
+            settlement.hear_end_of_cashing_out(cashing_out_ends);
             settlement.hear_write_off(device.known_write_off());
             settlement.set_storage_full(device.is_storage_full());
             settlement.set_feed_congested(device.is_feed_congested());

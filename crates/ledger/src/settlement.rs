@@ -1,7 +1,8 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
 use kestrel_lattice::debts::WriteOff;
-use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
+use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_node::HeldOrder;
 use kestrel_node::{EncodedRoster, GatewayAnswer, SettlementReport, WaitingPayer};
 use std::sync::Arc;
 use std::time::Duration;
@@ -211,10 +212,10 @@ impl Settlement {
     }
 
     /// Takes orders that the agency has signed, and the time of day in minutes since 1970, by which their quota goes.
-    pub fn hear_closing_orders(&mut self, orders: impl IntoIterator<Item = ClosingInstruction>, minute: u32) {
+    pub fn hear_closing_orders(&mut self, orders: impl IntoIterator<Item = impl Into<HeldOrder>>, minute: u32) {
         self.closings.minute = minute;
         for order in orders {
-            self.closings.add(order);
+            self.closings.add(order.into());
         }
     }
 

@@ -88,7 +88,7 @@ impl Office {
         self.ledger = Process::new(&self.fixture);
         let settings = Settings { daily_closings, ..SETTINGS };
         self.ledger.restart(&self.fixture, settings);
-        self.ledger.settlement.hear_closing_orders([], minute);
+        self.ledger.settlement.hear_closing_orders(None::<ClosingInstruction>, minute);
         self.ledger.settlement.hear_end_of_cashing_out(self.cashing_out_ends);
         self.finish();
     }

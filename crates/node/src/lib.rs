@@ -13,9 +13,9 @@ mod shell;
 pub mod unused_key;
 
 pub use kestrel_device::{
-    Action, ClosingRefusal, ClosingState, Device, Dispatch, EncodedRoster, GATEWAYS_FILE, GatewayAnswer, GatewayList,
-    GatewayMessage, Halt, HeldOrder, Lane, Lookup, Message, NotaryReport, ROOTS_FILE, SettlementReport,
-    SettlementState, TagMessage, Uplink, WaitingPayer, WinnerMessage, notice, stand_in_log,
+    Action, BookRecordState, ClosingRefusal, ClosingState, Device, Dispatch, EncodedRoster, GATEWAYS_FILE,
+    GatewayAnswer, GatewayList, GatewayMessage, Halt, HeldOrder, Lane, Lookup, Message, NotaryReport, ROOTS_FILE,
+    SettlementReport, SettlementState, TagMessage, Uplink, WaitingPayer, WinnerMessage, notice, stand_in_log,
 };
 pub use kestrel_phone::{Handle, RESET_SALT_FILE, Stopped, VERSIONS, fetch_voucher, lane};
 pub use shell::{Error, Node, Options};

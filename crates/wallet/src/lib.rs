@@ -31,6 +31,7 @@ pub mod cash_out;
 mod claims;
 pub mod contest;
 mod due_dates;
+pub mod exclusions;
 pub mod full;
 pub mod gates;
 pub mod history;

@@ -6,11 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, Amount, BlockStore, Hash, Lattice};
+use kestrel_lattice::{Address, BlockStore, Lattice};
 
-use crate::Order;
 use crate::name_key::LOST_PHONE;
-use crate::names::{AgencyRecord, NameIndex, NamedOrder, PaymentName, Series};
+use crate::names::{AgencyRecord, NameIndex, NamedOrder, Series};
 
 /// A series holds its kind, so many bytes of the account, the source and the revision.
 const ACCOUNT_BYTES: usize = 11;
@@ -20,7 +19,7 @@ const ACCOUNT_BYTES: usize = 11;
 pub struct Report {
     /// The phone's account.
     pub account: Address,
-    /// A hash of the replacement's address, or of the proposal to close the account.
+    /// A hash of the replacement's address, of the proposal to close the account, or of a word for the order to do so.
     pub source: [u8; 8],
     /// It grows with each change that a person makes to the records of the two phones. Only books that have a later change can
     /// withdraw the report.
@@ -75,13 +74,7 @@ impl Report {
 
     /// The order that records a step, unless the chain has it.
     pub fn order(&self, record: &AgencyRecord<impl BlockStore>, step: Step, minute: u32) -> Option<NamedOrder> {
-        let (name, to) =
-            (PaymentName { series: self.series(), ordinal: step as u32, approved: 1 }, record.owner.address());
-        if record.find(&name, &to).is_some() {
-            return None;
-        }
-        let request = Hash(blake3::derive_key("kestrel 2027 step of a report", &Hash::from(name).0));
-        Some(NamedOrder::new(name, Order { request, to, amount: Amount::try_from(1).ok()?, minute }))
+        record.record_order(self.series(), step as u32, minute)
     }
 
     fn series(&self) -> Series {

@@ -16,6 +16,10 @@ pub const ENCRYPTED_PROGRAMME: u8 = 4;
 pub const LOST_PHONE: u8 = 8;
 /// The first byte of an encrypted one.
 pub const ENCRYPTED_LOST_PHONE: u8 = 9;
+/// The first byte of the series of an account's [exclusions](crate::exclusions).
+pub const EXCLUSION: u8 = 10;
+/// The first byte of an encrypted one.
+pub const ENCRYPTED_EXCLUSION: u8 = 11;
 
 /// The other 23 bytes go through a Feistel network, since a name has no room for a nonce, and no cipher has that block
 /// size. Four rounds make it a strong pseudorandom permutation (Luby and Rackoff).
@@ -32,11 +36,12 @@ impl NameKey {
         Self(blake3::derive_key("kestrel 2027 names of grants", &agency.seed()))
     }
 
-    /// A programme's or a report's series as the chain has it. Any other series stays as it is.
+    /// A programme's, a report's or an exclusion's series as the chain has it. Any other series stays as it is.
     pub fn encrypt(&self, series: Series) -> Series {
         match series.0[0] {
             PROGRAMME => self.permute(series, 0..ROUNDS, ENCRYPTED_PROGRAMME),
             LOST_PHONE => self.permute(series, 0..ROUNDS, ENCRYPTED_LOST_PHONE),
+            EXCLUSION => self.permute(series, 0..ROUNDS, ENCRYPTED_EXCLUSION),
             _ => series,
         }
     }
@@ -46,6 +51,7 @@ impl NameKey {
         match series.0[0] {
             ENCRYPTED_PROGRAMME => self.permute(series, (0..ROUNDS).rev(), PROGRAMME),
             ENCRYPTED_LOST_PHONE => self.permute(series, (0..ROUNDS).rev(), LOST_PHONE),
+            ENCRYPTED_EXCLUSION => self.permute(series, (0..ROUNDS).rev(), EXCLUSION),
             _ => series,
         }
     }

@@ -13,7 +13,7 @@ use kestrel_lattice::{
     Acct, Address, Amount, BlockId, BlockStore, Body, Hash, Lattice, LocalBody, Purpose, Ref, Verdict,
 };
 
-use crate::name_key::{LOST_PHONE, NameKey, PROGRAMME};
+use crate::name_key::{EXCLUSION, LOST_PHONE, NameKey, PROGRAMME};
 use crate::succession::{OrderedClosings, Succession};
 use crate::{Order, Owner};
 
@@ -21,6 +21,8 @@ use crate::{Order, Owner};
 const FOR_SEND: u8 = 5;
 /// The first byte of the series that gives one recalled account's balance back. Its ordinals count the returns to all payees.
 pub const RETURN: u8 = 7;
+/// The first bytes of the series that pay nobody, and only keep a change to the books on the chain.
+const RECORDS: [u8; 2] = [LOST_PHONE, EXCLUSION];
 
 /// The payments that belong together, such as the grants of one programme.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,7 +62,7 @@ impl From<Hash> for PaymentName {
     }
 }
 
-/// A named payment to sign. One to the agency itself is a mint, or the report of a lost phone.
+/// A named payment to sign. One to the agency itself is a mint, or the record of a change to the books.
 #[derive(Debug, Clone, Copy)]
 pub struct NamedOrder {
     /// Its name.
@@ -188,7 +190,7 @@ impl NameIndex {
         if let Some(grant) = named.for_send {
             return grant.body(to, amount, minute);
         }
-        let is_mint = to == lattice.network().agency_address() && named.name.series.0[0] != LOST_PHONE;
+        let is_mint = to == lattice.network().agency_address() && !RECORDS.contains(&named.name.series.0[0]);
         let body = if is_mint { Body::mint(amount) } else { Body::send(to, amount, minute).with_due(named.due) };
         body.with_purpose(Purpose::Name(self.name_on_chain(lattice, named)))
     }
@@ -274,9 +276,17 @@ impl NameIndex {
 
     /// Each series that starts with this byte, with the highest ordinal of its last payee.
     pub(crate) fn last_ordinals(&self, kind: u8) -> impl Iterator<Item = (Series, u32)> {
+        self.of_kind(kind).filter_map(|(series, index)| Some((*series, index.payments.last_key_value()?.0.1)))
+    }
+
+    /// The sequence number of the last record of a change to the books.
+    pub fn last_record(&self) -> Option<u32> {
+        RECORDS.into_iter().flat_map(|kind| self.of_kind(kind)).map(|(_, index)| index.total.last_seq).max()
+    }
+
+    fn of_kind(&self, kind: u8) -> impl Iterator<Item = (&Series, &SeriesIndex)> {
         let first = Series(std::array::from_fn(|at| if at == 0 { kind } else { 0 }));
-        let of_kind = self.series.range(first..).take_while(move |(series, _)| series.0[0] == kind);
-        of_kind.filter_map(|(series, index)| Some((*series, index.payments.last_key_value()?.0.1)))
+        self.series.range(first..).take_while(move |(series, _)| series.0[0] == kind)
     }
 
     /// How many payments may have to be signed again.
@@ -398,6 +408,16 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
         self.index.payment(self.lattice, self.index.find(self.lattice.account(to)?, name)?)
     }
 
+    /// The order that records a change to the books under this name, unless the chain has it. It is a cent to the agency itself.
+    pub(crate) fn record_order(&self, series: Series, ordinal: u32, minute: u32) -> Option<NamedOrder> {
+        let (name, to) = (PaymentName { series, ordinal, approved: 1 }, self.owner.address());
+        if self.find(&name, &to).is_some() {
+            return None;
+        }
+        let request = Hash(blake3::derive_key("kestrel 2027 step of a report", &Hash::from(name).0));
+        Some(NamedOrder::new(name, Order { request, to, amount: Amount::try_from(1).ok()?, minute }))
+    }
+
     /// The winning payments of a series to one payee, by ordinal.
     pub fn payments(&self, series: &Series, to: &Address) -> BTreeMap<u32, AgencyPayment> {
         let (Some(series), Some(to)) = (self.index.series.get(series), self.lattice.account(to)) else {
@@ -427,12 +447,12 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
         self.index.series.get(series).map(|index| index.total)
     }
 
-    /// Every series on the winning chain. Grants for sends and reports of lost phones are in none.
+    /// Every series on the winning chain. Grants for sends and records of changes to the books are in none.
     pub fn totals(&self) -> BTreeMap<Series, SeriesTotal> {
         self.index
             .series
             .iter()
-            .filter(|(series, _)| !matches!(series.0[0], FOR_SEND | LOST_PHONE))
+            .filter(|(series, _)| series.0[0] != FOR_SEND && !RECORDS.contains(&series.0[0]))
             .map(|(series, index)| (*series, index.total))
             .collect()
     }

@@ -191,10 +191,14 @@ impl Audit {
             return Err(Finding::UnfoundedLoss(line));
         }
         match first_difference(&losses_csv(&self.losses.rejected), file) {
-            Some(_) if retries::presumes_retries(&self.lattice, &self.losses.rejected, file) => Ok(()),
             Some((line, due)) => Err(Finding::Loss { line, due }),
             None => Ok(()),
         }
+    }
+
+    /// Whether a file of losses is wrong only in taking a send for paid that looks retried, as versions before discharges did.
+    pub fn presumes_retries(&self, file: &str) -> bool {
+        self.check_losses(file).is_err() && retries::presumes_retries(&self.lattice, &self.losses.rejected, file)
     }
 
     /// Requires exactly the forfeits that the blocks give.

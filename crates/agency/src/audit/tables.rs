@@ -52,7 +52,8 @@ pub struct PostingCheck<R> {
 impl TableWriter {
     /// Starts them in a folder, with the file of their labels.
     pub fn create(dir: &Path, network: &Network, labels: &Labels) -> Result<Self, Failure> {
-        let (table, labels) = (PaymentTable::new(network, labels), (labels.clone(), files::create(dir, LABELS)?));
+        let labels = Labels { tells_refunds: true, ..labels.clone() };
+        let (table, labels) = (PaymentTable::new(network, &labels), (labels, files::create(dir, LABELS)?));
         let (mut postings, mut payments) = (files::create(dir, POSTINGS)?, files::create(dir, PAYMENTS)?);
         writeln!(postings, "{}", Posting::HEADER)?;
         payments.write_all(&table.header())?;

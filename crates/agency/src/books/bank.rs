@@ -42,7 +42,7 @@ impl Books {
 
     fn corrected_bank_account(&self, stall: &str) -> Result<Option<String>> {
         let corrected = "SELECT bank FROM corrections WHERE address = ? AND bank IS NOT NULL ORDER BY id DESC";
-        Ok(self.db.prepare_cached(corrected)?.query_row([stall], |row| row.get(0)).optional()?)
+        Ok(self.db.prepare_cached(corrected)?.query_row([stall], read_account_number).optional()?)
     }
 
     fn bank_account(&self, stall: &str, agency: Address, kiosk: Option<Address>) -> Result<String> {
@@ -53,7 +53,7 @@ impl Books {
         let reported = "SELECT bank FROM bank_accounts JOIN households USING (address)
                         WHERE address = ? AND reported_by = ? AND bank_accounts.is_doubted <= households.is_doubted";
         for reporter in [Some(agency), kiosk].into_iter().flatten() {
-            match &self.list(reported, [stall, &reporter.to_string()], |row| row.get::<_, String>(0))?[..] {
+            match &self.list(reported, [stall, &reporter.to_string()], read_account_number)?[..] {
                 [] => {}
                 [bank] => return Ok(bank.clone()),
                 // A kiosk never changes a record, and a thief of its key can give one any date. So the agency must choose.
@@ -201,4 +201,9 @@ impl Books {
         let read = |row: &rusqlite::Row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?));
         Ok(BTreeMap::from_iter(self.list("SELECT number, tag, time FROM paid_batches", [], read)?))
     }
+}
+
+/// It is stored as it was typed. Whoever approves it must see what the bank gets, and a direction mark would reverse its digits.
+fn read_account_number(row: &rusqlite::Row) -> rusqlite::Result<String> {
+    Ok(spelling::account_number(&row.get::<_, String>(0)?))
 }

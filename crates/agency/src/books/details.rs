@@ -36,6 +36,11 @@ impl Details {
         self.name.is_empty()
     }
 
+    /// How many people it has, unless that has been erased.
+    pub fn known_members(&self) -> Option<u32> {
+        if self.are_erased() { None } else { Some(self.members) }
+    }
+
     /// The same with no spaces around its texts, if it can be recorded.
     pub fn checked(mut self) -> Result<Self> {
         for text in [&mut self.name, &mut self.id_number, &mut self.phone, &mut self.place, &mut self.bank] {
@@ -96,6 +101,11 @@ impl Correction {
             }
         }
         self
+    }
+
+    /// The same with its bank account as the bank would get it.
+    pub fn with_plain_bank_account(self) -> Self {
+        Self { bank: self.bank.as_deref().map(spelling::account_number), ..self }
     }
 
     pub(super) fn apply_to(mut self, details: &mut Details) {

@@ -104,27 +104,31 @@ impl Books {
     /// Erases those accounts, all or none. `unpaid_batches` are the tags of the cash-outs that the bank has yet to pay.
     /// The file has traces of the details until [`Books::wipe`].
     pub fn erase(&mut self, accounts: &BTreeSet<Address>, unpaid_batches: &BTreeSet<u32>, time: u64) -> Result<()> {
-        let (writing, key, mut erasures) = (self.db.unchecked_transaction()?, self.erasure_key()?, Vec::new());
+        let (writing, mut erasures) = (self.db.unchecked_transaction()?, Vec::new());
         for account in accounts {
-            let entry = index::entry(&self.db, &account.to_string())?.ok_or(records::UNKNOWN)?;
             let batches =
-                self.list("SELECT tag FROM transfers WHERE address = ?", [&entry.address], |row| row.get(0))?;
+                self.list("SELECT tag FROM transfers WHERE address = ?", [account.to_string()], |row| row.get(0))?;
             if batches.iter().any(|tag| unpaid_batches.contains(tag)) {
                 return Err(AWAITS_BANK);
             }
-            let keys = self.versions(&entry.address)?.iter().flat_map(Likeness::filed_under).collect();
-            erasures.push(Erasure {
-                address: *account,
-                erased_at: time,
-                kiosk: parse(&entry.kiosk)?,
-                enrolled_at: entry.time,
-                position: entry.position,
-                is_stall: entry.details.members == 0,
-                hashes: key.hashes(keys).into_iter().collect(),
-            });
+            erasures.push(self.tombstone(account, time)?);
         }
         self.apply_erasures(&erasures)?;
         Ok(writing.commit()?)
+    }
+
+    pub(super) fn tombstone(&self, account: &Address, time: u64) -> Result<Erasure> {
+        let entry = index::entry(&self.db, &account.to_string())?.ok_or(records::UNKNOWN)?;
+        let keys = self.versions(&entry.address)?.iter().flat_map(Likeness::filed_under).collect();
+        Ok(Erasure {
+            address: *account,
+            erased_at: time,
+            kiosk: parse(&entry.kiosk)?,
+            enrolled_at: entry.time,
+            position: entry.position,
+            is_stall: entry.details.members == 0,
+            hashes: self.erasure_key()?.hashes(keys).into_iter().collect(),
+        })
     }
 
     /// A household may say again what it first told a kiosk, or what the agency has corrected that to.

@@ -49,6 +49,13 @@ impl Books {
         Ok(())
     }
 
+    /// Call it once a kiosk's list has been read. No list is from later than that, whatever the kiosk's calendar has said.
+    pub fn limit_last_list(&self, address: &Address, now: u64) -> Result<()> {
+        let limit = "UPDATE kiosks SET last_list = ?2 WHERE address = ?1 AND last_list > ?2";
+        self.db.execute(limit, params![address.to_string(), now])?;
+        Ok(())
+    }
+
     /// The addresses of all of them.
     pub fn kiosk_addresses(&self) -> Result<Vec<Address>> {
         self.list("SELECT address FROM kiosks", [], |row| row.get::<_, String>(0))?.iter().map(|it| parse(it)).collect()

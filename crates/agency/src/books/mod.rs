@@ -13,6 +13,7 @@
 //! | `second_households` | further households that have shown one key |
 //! | `households`, `grants_file` | reading and searching the register, and the file of grants that is made from it |
 //! | `lost_phones` | the phones that are reported lost, and not yet ordered closed |
+//! | `exclusion_steps` | how the agency's chain and the books tell each other of exclusions and erasures |
 //! | `kiosks`, `account_names` | the kiosks' names, and whose any account is |
 //! | `uplink` | a kiosk's health and its list, as the agency fetches them |
 //! | `erasure`, `erased_references`, `tombstones` | removing a household's details, here and at its kiosks |
@@ -32,6 +33,7 @@ mod details;
 mod earlier_merges;
 mod erased_references;
 mod erasure;
+mod exclusion_steps;
 mod files;
 mod grants_file;
 mod heirs;
@@ -106,6 +108,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/15-erasures.sql"),
     include_str!("schema/16-register-version.sql"),
     include_str!("schema/17-seen-reasons.sql"),
+    include_str!("schema/18-exclusion-steps.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 17;
@@ -239,7 +242,9 @@ impl Books {
         let _reading = self.one_moment()?;
         self.forget_statuses();
         let said = ["records", "corrections", "decisions", "heirs", "ended_reports", "erased_hashes", "erased_twins"];
-        for table in said.into_iter().chain(["second_households", "registrars", "households", "names"]) {
+        for table in
+            said.into_iter().chain(["second_households", "exclusion_steps", "registrars", "households", "names"])
+        {
             self.check_integrity(table)?;
         }
         index::check(&self.db)

@@ -45,14 +45,21 @@ pub(super) struct ListPosition {
 impl Books {
     /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
     pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
-        self.import_from(list, is_kiosk_closed, ListPosition::default(), |_| Ok(()))
+        let file = params![list.kiosk.to_string(), list.time.min(LATEST_TIME)];
+        let was_read = self.db.prepare("SELECT 1 FROM read_lists WHERE kiosk = ? AND time = ?")?.exists(file)?;
+        self.import_from(list, is_kiosk_closed, !was_read, ListPosition::default(), |_| {
+            self.db.execute("INSERT OR IGNORE INTO read_lists VALUES (?, ?)", file)?;
+            Ok(())
+        })
     }
 
     /// The same for the part of a list that begins at `next`. In the same transaction, `note_end` is told where that part ends.
+    /// Only a list that `is_news` says which erased details its kiosk has now.
     pub(super) fn import_from(
         &self,
         list: &KioskList,
         is_kiosk_closed: bool,
+        is_news: bool,
         mut next: ListPosition,
         note_end: impl FnOnce(ListPosition) -> Result<()>,
     ) -> Result<Imported> {
@@ -67,12 +74,12 @@ impl Books {
             next = ListPosition { position: position + 1, time };
             let (address, households) =
                 (registration.address.to_string(), count_households(&db, &registration.address)?);
-            if self.is_erased(&address)? {
-                db.execute("INSERT OR IGNORE INTO unerased_at_kiosks VALUES (?, ?)", [&kiosk, &address])?;
-            } else {
+            if !self.is_erased(&address)? {
                 let source =
                     Source { kiosk: &kiosk, position, is_doubted: is_kiosk_closed, is_backdated: time < latest };
                 self.add_record(&Registration { time, ..registration.clone() }, source)?;
+            } else if is_news {
+                db.execute("INSERT OR IGNORE INTO unerased_at_kiosks VALUES (?, ?)", [&kiosk, &address])?;
             }
             if count_households(&db, &registration.address)? > households {
                 imported.added += 1;
@@ -83,7 +90,7 @@ impl Books {
         self.apply_erasures(&list.erasures)?;
         for erasure in &list.erasures {
             let confirm = "DELETE FROM unerased_at_kiosks WHERE kiosk = ? AND address = ?";
-            if db.execute(confirm, [&kiosk, &erasure.address.to_string()])? > 0 {
+            if is_news && db.execute(confirm, [&kiosk, &erasure.address.to_string()])? > 0 {
                 // Old books are noticed by the uplink's cursor, so that must not stand before this tombstone. A page sets it anew.
                 db.execute("DELETE FROM list_cursors WHERE kiosk = ?", [&kiosk])?;
             }

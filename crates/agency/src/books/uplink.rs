@@ -208,7 +208,7 @@ impl Books {
         if held > answer.most_records {
             return Ok(None);
         }
-        let imported = self.import_from(&answer.list, is_kiosk_closed, position, |next| {
+        let imported = self.import_from(&answer.list, is_kiosk_closed, true, position, |next| {
             let values = params![kiosk, answer.end.id, answer.end.hash, next.position, next.time];
             self.db.execute("INSERT OR REPLACE INTO list_cursors VALUES (?, ?, ?, ?, ?)", values)?;
             Ok(())

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kestrel_lattice::debts::{Owing, WriteOff};
 use kestrel_lattice::{
-    Address, Amount, BlockId, Body, Certificate, ClosingInstruction, ClosingTerms, Day, Enrolment, Hash, Lattice,
-    NamedWinners, Network, NodeCertificate, PublicKey, Purpose, Run, Signature,
+    Address, Amount, BlockId, Body, Certificate, ClosingTerms, Day, Enrolment, Hash, Lattice, NamedWinners, Network,
+    NodeCertificate, PublicKey, Purpose, Run, Signature,
 };
 use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::{Flag, Judgement, Standings, StateRoot};
@@ -19,6 +19,7 @@ use kestrel_sync::session::Job;
 use kestrel_sync::transfer::Progress;
 use kestrel_wallet::cash_out::{BankFiles, CashBook};
 use kestrel_wallet::contest::Contest;
+use kestrel_wallet::exclusions::{ExclusionStep, RecordedExclusions};
 use kestrel_wallet::lost_phones::{LostPhones, Report};
 use kestrel_wallet::names::{AgencyRecord, NamedOrder};
 use kestrel_wallet::note::{Note, RequestName, Sale};
@@ -28,8 +29,8 @@ use kestrel_wallet::{Keep, Order, Owner, Readiness, Refusal, SalePaid, Served, V
 
 use crate::notice::{LastDay, SignedNotice, Terms};
 use crate::{
-    ClosingRefusal, ClosingState, CompactionPause, Device, Halt, Income, Issued, NoteMessage, SettlementReport,
-    TillSale, Uplink,
+    BookRecordState, ClosingRefusal, ClosingState, CompactionPause, Device, Halt, HeldOrder, Income, Issued,
+    NoteMessage, SettlementReport, TillSale, Uplink,
 };
 
 /// Makes each row a method of [`Device`].
@@ -113,8 +114,12 @@ forward! {
     fn set_twins(&mut self, duplicates: BTreeMap<Address, Vec<Address>>) = wallet();
     fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> = wallet(node, cx);
 
-    // wallet/lost_phones
-    fn set_lost_phones(&mut self, in_books: LostPhones) = wallet(cx);
+    // wallet/book_records
+    fn set_lost_phones(&mut self, in_books: LostPhones) = wallet(node, cx);
+    fn report_phones_to_close(&mut self) = wallet(node, cx);
+    fn set_exclusions(&mut self, in_books: BTreeMap<Address, ExclusionStep>) = wallet(cx);
+    fn recorded_exclusions(&mut self) -> RecordedExclusions = wallet(node, cx);
+    fn book_record_state(&self) -> BookRecordState = wallet(node, cx);
     fn recorded_lost_phones(&mut self) -> Vec<Report> = wallet(node, cx);
 
     // wallet
@@ -191,7 +196,8 @@ forward! {
     fn closing_terms(&self, account: &Address) -> Option<ClosingTerms> = node();
     fn end_of_cashing_out(&self) -> Option<u32> = node();
     fn ledger_calendar(&self) -> Option<u32> = node(cx);
-    fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> = node();
+    fn take_closing_orders(&mut self) -> Vec<HeldOrder> = node();
+    fn knows_withheld_orders(&self) -> bool = node();
 
     // node/full/age
     fn age(&self, now: Duration) -> Option<Duration> = node();

@@ -28,6 +28,9 @@ pub enum ClosingMessage {
     Page(OrdersPage),
     /// From the ledger to the agency's node: its calendar, in minutes since 1970.
     Calendar(u32),
+    /// From the agency's node to the ledger: these orders wait until it gives them again. It says so first on every link, and a
+    /// message with room for more is the last of its list.
+    Withheld(#[serde(deserialize_with = "at_most::<_, _, MOST_A_MESSAGE>")] Vec<ClosingInstruction>),
 }
 
 /// The agency's request for one page of the orders that the ledger holds.
@@ -60,6 +63,19 @@ pub struct HeldOrder {
     pub instruction: ClosingInstruction,
     /// The checkpoint at which it, and all that it has replaced, have lapsed.
     pub until: u64,
-    /// False if a correction may have been lost. The order then waits until the agency's node gives it again.
+    /// False if a correction may have been lost, or the agency's node has withheld it. It then waits until that gives it again.
     pub is_confirmed: bool,
+}
+
+impl HeldOrder {
+    /// An order that has just come, and waits.
+    pub fn unconfirmed(instruction: ClosingInstruction) -> Self {
+        Self { is_confirmed: false, ..instruction.into() }
+    }
+}
+
+impl From<ClosingInstruction> for HeldOrder {
+    fn from(instruction: ClosingInstruction) -> Self {
+        Self { instruction, until: instruction.order.last_checkpoint, is_confirmed: true }
+    }
 }

@@ -15,7 +15,7 @@ use kestrel_wallet::succession::{Stop, StoppedPhones};
 use kestrel_wallet::{LogEntry, Order, Refusal};
 
 use crate::node::any_role::AnyRole;
-use crate::wallet::lost_phones::Reports;
+use crate::wallet::book_records::BookRecords;
 use crate::{Context, Node, Wallet};
 
 /// The most lost payments that are signed again in one flush, so that links get their turns too.
@@ -27,7 +27,7 @@ pub(crate) struct Treasury {
     cash: Arc<CashBook>,
     /// From the office's books. It lasts until the device stops.
     bank_files: BankFiles,
-    pub reports: Reports,
+    pub records: BookRecords,
 }
 
 /// What a run of payments has done.

@@ -38,6 +38,7 @@
 
 mod advising;
 mod batching;
+pub(crate) mod book_records;
 mod codes;
 mod declaring;
 mod finality;
@@ -46,7 +47,6 @@ mod head_query;
 mod head_shortcut;
 pub(crate) mod issuing;
 mod lost_news;
-mod lost_phones;
 mod notes;
 pub(crate) mod order_tags;
 pub(crate) mod own_chain;

@@ -84,6 +84,7 @@ pub fn close(args: &Args) -> Result<()> {
             "the ledger has yet to record this correction, so it may still close the account to the earlier heir. The order \
              stays on this node: see `kestrel closings`"
         ),
+        "withheld" => bail!("the heir's phone has just been reported lost, so the order waits: name another heir"),
         _ => bail!("the heir has just been closed itself, so name another"),
     }
     Ok(())

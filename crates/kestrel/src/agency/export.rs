@@ -100,11 +100,16 @@ pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
     let postings = measured("checking the tables", |progress| audit.fill(&mut tables, progress)).map_err(failed)?;
     let (losses, forfeits) =
         (std::io::read_to_string(files::open(dir, LOSSES)?)?, std::io::read_to_string(files::open(dir, FORFEITS)?)?);
+    // Every version that dates its checkpoints has discharges too.
+    let presumes_retries =
+        audit::read_labels(dir).is_ok_and(|labels| labels.settled_by.is_none()) && audit.presumes_retries(&losses);
     if is_earlier {
         audit.check_earlier_losses(&losses).context("FAILED")?;
         audit.check_earlier_forfeits(&forfeits).context("FAILED")?;
     } else {
-        audit.check_losses(&losses).context("FAILED")?;
+        if !presumes_retries {
+            audit.check_losses(&losses).context("FAILED")?;
+        }
         audit.check_forfeits(&forfeits).context("FAILED")?;
     }
     let path = dir.join(MISSING_SENDS);
@@ -148,6 +153,11 @@ pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
                 money(cents)
             ))?;
         }
+    }
+    if presumes_retries {
+        print(&format!(
+            "Warning: {LOSSES} takes rejected payments for repaid that only look retried, as an earlier version did. No block shows that."
+        ))?;
     }
     if uncounted > 0 {
         print(&format!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need."))?;

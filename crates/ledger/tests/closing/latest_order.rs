@@ -95,7 +95,7 @@ fn a_calendar_that_is_reset_and_corrected_frees_no_quota() {
     (1..4).for_each(|account| office.order(account, 0));
     office.finish();
     office.restart(1, 10);
-    office.ledger.settlement.hear_closing_orders([], MINUTE + 5);
+    office.ledger.settlement.hear_closing_orders(None::<ClosingInstruction>, MINUTE + 5);
     office.finish();
     assert_eq!(office.ledger.lattice.closed_accounts().count(), 1);
 }

@@ -64,7 +64,7 @@ async function refresh() {
     if (node.role === "agency") state.session = await call("session");
     if (main.firstChild && wasSignedOut !== isSignedOut()) return open();
     await Promise.all(watchers.map((draw) => draw()));
-    const { absent_notaries, checkpoint, confirmed, halt, money, waiting_payers } = state.node;
+    const { absent_notaries, checkpoint, confirmed, halt, money, unsaved_changes, waiting_payers } = state.node;
     const offer = node.role === "agency" && !isSignedOut() && overruleOffer(await call("status"));
     show(
       notices,
@@ -74,6 +74,7 @@ async function refresh() {
       halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),
       money && !confirmed && note("care", "wait", t("notice-unconfirmed", { number: checkpoint })),
+      unsaved_changes && note("care", "wait", t("notice-unsaved-changes")),
       absent_notaries.length > 0 && note("care", "alone", t("notice-absent-notaries", { hosts: absent_notaries.join(", ") })),
       waiting_payers.length > 0 && h("a.plain", { href: "#/overview" }, note("care", "wait", t("notice-waiting-payers"))),
     );

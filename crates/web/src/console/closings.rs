@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use kestrel_agency::ending::{looks_unused, recallable};
 use kestrel_lattice::{Address, ClosingTerms, Unclosable};
 use kestrel_node::api::Problem;
-use kestrel_node::{ClosingRefusal, ClosingState, Device};
+use kestrel_node::{BookRecordState, ClosingRefusal, ClosingState, Device};
 use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -44,7 +44,8 @@ pub(super) struct Closing {
     heir: String,
     /// `closed`; or `sent`, `no-uplink` or `over-quota`, which end by themselves; or `lapsed`, which needs a new order;
     /// or `correcting`, while the ledger may still carry out the order that this one replaces;
-    /// or `in-use`, for a recall that is dropped because the account has been used or paid since.
+    /// or `in-use`, for a recall that is dropped because the account has been used or paid since;
+    /// or `withheld`, while the heir's phone, or for a recall the account's own, is reported lost.
     state: &'static str,
     /// The cents that the ledger has forwarded to the heir.
     forwarded: u64,
@@ -92,7 +93,9 @@ pub(super) async fn close(
         let is_lost = console.is_reported_lost(&request, account).await;
         let ordered = console.handle.with(move |device| {
             let terms = allowed_terms(device, account, heir, is_lost)?;
-            device.order_closing(account, heir, terms).map_err(problem)
+            device.order_closing(account, heir, terms).map_err(problem)?;
+            device.report_phones_to_close();
+            Ok::<_, Problem>(())
         });
         ordered.await??;
     }
@@ -100,13 +103,22 @@ pub(super) async fn close(
         console.say_same_household(account, heir, is_same).await?;
     }
     for _ in 0..LOOKS {
-        let closing = console.handle.with(move |device| device.closing(&account)).await?;
-        if !matches!(closing, Some((_, ClosingState::Sent | ClosingState::Correcting))) {
+        if !console.handle.with(move |device| is_under_way(device, &account)).await? {
             break;
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
     one(State(console), Path(account.to_string())).await
+}
+
+/// Whether an order should get further in a moment. If it must wait, its record should reach as many devices as it can.
+fn is_under_way(device: &Device<Folder>, account: &Address) -> bool {
+    match (device.closing(account).map(|(_, state)| state), device.book_record_state()) {
+        (Some(ClosingState::Sent | ClosingState::Correcting), _) => true,
+        (Some(ClosingState::OverQuota), record) => matches!(record, BookRecordState::Saving | BookRecordState::Saved),
+        (Some(ClosingState::NoUplink), record) => record == BookRecordState::Saving,
+        _ => false,
+    }
 }
 
 /// Refuses a closing when it is prepared, so that its author is told, and not its approver. A node that is behind takes any.

@@ -11,8 +11,8 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kestrel_agency::ending::{balances_report, closing_balances, recallable};
 use kestrel_lattice::Address;
-use kestrel_node::Device;
 use kestrel_node::api::Problem;
+use kestrel_node::{ClosingState, Device};
 use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -107,7 +107,7 @@ pub(super) async fn recall(
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the ledger is not in reach").code("not-ready"));
         }
         let mut waiting = device.ordered_closings();
-        waiting.retain(|_, (_, state)| !state.is_dropped());
+        waiting.retain(|_, (_, state)| !state.is_dropped() && *state != ClosingState::Withheld);
         if job.is_repeat() {
             waiting.retain(|account, _| !wanted.contains(account));
         }

@@ -72,7 +72,7 @@ pub(super) async fn erase(
         books.erase(&accounts, &unpaid_batches, now())
     });
     erased.await?;
-    console.share_changed_register().await;
+    console.save_changed_register().await;
     console.kiosk_watch.fetch_now();
     console.office.wipe().await;
     progress(State(console)).await

@@ -140,7 +140,11 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
     let list =
         console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
     let is_doubted = console.is_list_doubted(&list).await?;
-    let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
+    let imported = console.office.books(move |books, _| {
+        let imported = books.import(&list, is_doubted)?;
+        books.limit_last_list(&list.kiosk, super::now()).map(|()| imported)
+    });
+    let imported = imported.await?;
     console.share_changed_register().await;
     console.office.wipe().await;
     Ok(Json(imported))
@@ -163,6 +167,9 @@ pub(super) async fn one(
 }
 
 async fn report(console: &Console, address: Address) -> Result<HouseholdReport, Problem> {
+    console.require_agency()?;
+    // The chain comes first, since it may have exclusions and erasures that the books have lost.
+    console.handle.with(|device| record(device).map(drop)).await??;
     let household = console.checked_households([address].into()).await?.remove(&address);
     let address = match household.as_ref().and_then(|household| household.shared_account.as_ref()) {
         Some(account) => account.parse()?,
@@ -263,7 +270,7 @@ pub(super) async fn decide(
 /// A change that is in the books is never answered with a refusal. So the chain is read `before` it, and that reading serves
 /// if the node has fallen behind since.
 async fn report_after_change(console: &Console, address: Address, before: HouseholdReport) -> HouseholdReport {
-    console.share_changed_register().await;
+    console.save_changed_register().await;
     if let Ok(after) = report(console, address).await {
         return after;
     }
@@ -321,7 +328,7 @@ impl Console {
         self.record_closings().await
     }
 
-    /// Brings the register up to date with the closings on the chain, and with who enrolled whom.
+    /// Brings the register up to date with the chain: its closings, exclusions and erasures, and who enrolled whom.
     pub(super) async fn record_closings(&self) -> Result<(), Problem> {
         self.require_agency()?;
         self.record_registrars().await?;
@@ -339,7 +346,8 @@ impl Console {
             *recorded =
                 Some(self.office.books(move |books, _| books.set_closings(&closings).map(|()| closings)).await?);
         }
-        Ok(())
+        drop(recorded);
+        self.restore_exclusions().await
     }
 
     pub(super) async fn say_same_household(
@@ -374,7 +382,7 @@ impl Console {
     pub(super) async fn changes_only(&self, address: Address, body: &[u8]) -> Result<String, Problem> {
         let correction: Correction = serde_json::from_slice(body).map_err(|error| super::refuse(error, "bad-json"))?;
         self.office.books(move |books, _| books.refuse_if_erased(&address.to_string())).await?;
-        let mut fields = serde_json::json!(correction);
+        let mut fields = serde_json::json!(correction.with_plain_bank_account());
         let household = self.checked_households([address].into()).await?.remove(&address);
         let present = serde_json::json!(household.map(|household| household.details).unwrap_or_default());
         for (name, value) in fields.as_object_mut().into_iter().flatten() {

@@ -49,7 +49,7 @@ use axum::{Json, middleware};
 use kestrel_agency::Money;
 use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site, WaitingPayerView};
-use kestrel_node::{Device, Halt, Handle, Options};
+use kestrel_node::{BookRecordState, Device, Halt, Handle, Options};
 use kestrel_phone::Phone;
 use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
@@ -174,6 +174,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         site.gate = Some(Box::new(|calls| {
             jobs::resume(console.clone(), calls.clone());
             tokio::spawn(kiosk_watch::run(console.clone()));
+            tokio::spawn(treasury::restore_exclusions_at_start(console.clone()));
             calls.route_layer(middleware::from_fn_with_state(console, gate::check))
         }));
     }
@@ -230,6 +231,8 @@ struct Overview {
     money: Option<Totals>,
     /// Whether it has compared its blocks with a peer's since it started. Until then its disk may be an old one.
     confirmed: bool,
+    /// Whether some exclusion, erasure or report of a lost phone is not known to be on another device, and could go with this disk.
+    unsaved_changes: bool,
     /// The number of the last checkpoint that counts. The totals are as of that.
     checkpoint: u64,
     /// Its hash, which an audit prints too.
@@ -293,6 +296,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             agency,
             money: has_history(device).is_ok().then_some(Money::with_cash(lattice, cash).into()),
             confirmed: is_up_to_date(device).is_ok(),
+            unsaved_changes: matches!(device.book_record_state(), BookRecordState::Saving | BookRecordState::Waiting),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             equivocation: lattice.equivocation().is_some(),

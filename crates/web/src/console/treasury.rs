@@ -2,16 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use kestrel_agency::books::{Books, Error};
 use kestrel_agency::grants::Fault;
 use kestrel_lattice::Address;
-use kestrel_node::Device;
 use kestrel_node::api::Problem;
+use kestrel_node::{BookRecordState, Device};
 use kestrel_store::Folder;
+use kestrel_wallet::exclusions::{ExclusionStep, RecordedExclusions};
 use kestrel_wallet::lost_phones::{LostPhones, Report};
 
-use super::{Console, has_history};
+use super::{Console, has_history, now};
+
+/// A change waits so many times so long until another device has its record.
+const LOOKS: usize = 60;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// What a round needs of the register.
 #[derive(Clone, Default)]
@@ -32,21 +38,30 @@ impl SharedRegister {
     }
 }
 
-/// That, and the phones that are reported lost.
+/// That, and what the chain is to keep.
 struct Reading {
     register: Register,
     lost_phones: LostPhones,
+    exclusions: BTreeMap<Address, ExclusionStep>,
 }
 
 impl Reading {
-    fn of(books: &Books, recorded: &[Report], closings: usize) -> Result<Self, Error> {
-        let register = Register { twins: Arc::new(books.twins()?), held_back: Arc::new(books.held_back()?), closings };
-        Ok(Self { register, lost_phones: books.lost_phones(recorded)? })
+    fn of(books: &Books, reports: &[Report], recorded: RecordedExclusions, closings: usize) -> Result<Self, Error> {
+        // A full disk must not keep an exclusion from a running round. The next reading numbers it.
+        _ = books.number_exclusions();
+        let (exclusions, mut held_back) = (books.exclusion_steps()?, books.held_back()?);
+        // These books may have lost the household's record too.
+        for (account, _) in recorded.excluded.iter().filter(|(account, step)| exclusions.get(account) < Some(step)) {
+            held_back.insert(*account, Fault::ExcludedHousehold);
+        }
+        let register = Register { twins: Arc::new(books.twins()?), held_back: Arc::new(held_back), closings };
+        Ok(Self { register, lost_phones: books.lost_phones(reports)?, exclusions })
     }
 
     fn tell(self, device: &mut Device<Folder>, shared: &SharedRegister) {
         device.set_twins(BTreeMap::clone(&self.register.twins));
         device.set_lost_phones(self.lost_phones);
+        device.set_exclusions(self.exclusions);
         *shared.0.lock().unwrap_or_else(PoisonError::into_inner) = self.register;
     }
 }
@@ -58,11 +73,35 @@ impl Console {
         _ = self.share_register().await;
     }
 
+    /// The same after a person's change. If a neighbour is in reach, it waits until that has the record.
+    pub(super) async fn save_changed_register(&self) {
+        self.share_changed_register().await;
+        for _ in 0..LOOKS {
+            if !matches!(self.handle.with(|device| device.book_record_state()).await, Ok(BookRecordState::Saving)) {
+                return;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Gives the books the exclusions and erasures that they have lost.
+    pub(super) async fn restore_exclusions(&self) -> Result<(), Problem> {
+        let recorded = self.handle.with(|device| device.recorded_exclusions()).await?;
+        if !recorded.steps.is_empty()
+            && self.office.books(move |books, _| books.restore_exclusions(&recorded, now())).await?
+        {
+            self.office.wipe().await;
+        }
+        Ok(())
+    }
+
     async fn share_register(&self) -> Result<(), Problem> {
         let _sharing = self.sharing.lock().await;
-        let recorded = self.handle.with(|device| device.recorded_lost_phones()).await?;
+        _ = self.restore_exclusions().await;
+        let (reports, recorded) =
+            self.handle.with(|device| (device.recorded_lost_phones(), device.recorded_exclusions())).await?;
         let closings = self.recorded_closings.lock().await.as_ref().map_or(0, BTreeMap::len);
-        let reading = self.office.books(move |books, _| Reading::of(books, &recorded, closings)).await?;
+        let reading = self.office.books(move |books, _| Reading::of(books, &reports, recorded, closings)).await?;
         let shared = self.register.clone();
         Ok(self.handle.with(move |device| reading.tell(device, &shared)).await?)
     }
@@ -89,7 +128,9 @@ impl Console {
 pub(super) fn share_books_at_start(console: Arc<Console>) {
     std::thread::spawn(move || {
         let _sharing = console.sharing.blocking_lock();
-        let read = console.office.if_readable(|books| Ok((Reading::of(books, &[], 0)?, books.bank_files()?)));
+        let read = console
+            .office
+            .if_readable(|books| Ok((Reading::of(books, &[], RecordedExclusions::default(), 0)?, books.bank_files()?)));
         let Some((reading, files)) = read else { return };
         let shared = console.register.clone();
         _ = console.handle.blocking_with(move |device| {
@@ -97,4 +138,12 @@ pub(super) fn share_books_at_start(console: Arc<Console>) {
             device.set_bank_files(files);
         });
     });
+}
+
+/// An old disk has erased details again, and they must go although nobody looks at the register.
+pub(super) async fn restore_exclusions_at_start(console: Arc<Console>) {
+    while matches!(console.handle.with(|device| device.agency_record().is_ok()).await, Ok(false)) {
+        tokio::time::sleep(10 * LOOK_EVERY).await;
+    }
+    _ = console.restore_exclusions().await;
 }

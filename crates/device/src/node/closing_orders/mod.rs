@@ -6,9 +6,12 @@
 //!
 //! The ledger tells the agency's node which orders its entries hold, so a node on an old disk learns of later ones. A node with no
 //! uplink of its own asks through the mesh: see [`catch_up`].
+//!
+//! An order that waits is taken out of force while the agency would refuse to give it: see [`withheld`].
 
 mod catch_up;
 mod files;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +26,7 @@ use kestrel_wallet::succession::Stop;
 
 use self::catch_up::CatchUp;
 use self::files::{mend, read, save};
+use self::withheld::Withheld;
 use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
 use crate::node::any_role::AnyRole;
 use crate::{Context, Message, Node, Offence};
@@ -47,6 +51,8 @@ pub enum ClosingState {
     Lapsed,
     /// It is a recall, and the account has been used or paid since. It stays open.
     InUse,
+    /// The heir's phone has been reported lost since, or for a recall the account's own. The order waits until that has ended.
+    Withheld,
 }
 
 impl ClosingState {
@@ -65,6 +71,7 @@ impl ClosingState {
             Self::OverQuota => "over-quota",
             Self::Lapsed => "lapsed",
             Self::InUse => "in-use",
+            Self::Withheld => "withheld",
         }
     }
 }
@@ -87,6 +94,8 @@ pub enum ClosingRefusal {
 pub(crate) struct ClosingOrders {
     /// On the agency's node, the latest order for each account. On the ledger, those that its settlement has yet to take.
     orders: BTreeMap<Address, ClosingInstruction>,
+    /// Those of them that are not to be carried out now.
+    withheld: Withheld,
     /// On the agency's node, the accounts whose orders have named more than one heir.
     corrected: BTreeSet<Address>,
     /// The accounts whose order was given since this node started, and which the ledger has yet to record. Such an order is
@@ -101,6 +110,12 @@ pub(crate) struct ClosingOrders {
 struct Link {
     /// The lattice's count of resets when the orders were sent.
     sent_at_reset: Option<u32>,
+    /// On the agency's node, the accounts whose orders it has withheld on this link. None until it has sent its own orders.
+    withheld: Option<BTreeSet<Address>>,
+    /// On the agency's node, the accounts whose orders are to be given or withheld once more.
+    untold: BTreeSet<Address>,
+    /// On the ledger, whether it has the whole list of withheld orders.
+    has_withheld_list: bool,
     /// What the ledger has last said on it.
     is_over_quota: bool,
     held: Arc<BTreeMap<Address, HeldOrder>>,
@@ -130,6 +145,7 @@ impl ClosingOrders {
     }
 
     fn keep(&mut self, order: ClosingInstruction) {
+        self.withheld.forget(&order.account);
         let replaced = self.orders.insert(order.account, order);
         if replaced.is_some_and(|replaced| replaced.order.heir != order.order.heir) {
             self.corrected.insert(order.account);
@@ -158,10 +174,17 @@ impl ClosingOrders {
                     if order.is_recall() && !self.links.entry(peer).or_default().confirm(order) {
                         continue;
                     }
-                    if self.is_news(&order) {
-                        self.orders.insert(order.account, order);
-                    }
+                    self.take_at_ledger(order, false);
                 }
+            }
+            (ClosingMessage::Withheld(orders), true)
+                if cx.neighbours.get(&peer).is_some_and(|it| it.key == *role.network().agency()) =>
+            {
+                if !orders.iter().all(|order| order.is_authentic(role.network())) {
+                    return Err(Offence::ClosingOrder);
+                }
+                self.links.entry(peer).or_default().has_withheld_list |= orders.len() < MOST_A_MESSAGE;
+                orders.into_iter().for_each(|order| self.take_at_ledger(order, true));
             }
             (ClosingMessage::Held(held), false) if cx.identity.key.public() == *role.network().agency() => {
                 if cx.neighbours.get(&peer).is_none_or(|it| it.key != *role.network().ledger()) {
@@ -185,6 +208,17 @@ impl ClosingOrders {
         Ok(())
     }
 
+    fn take_at_ledger(&mut self, order: ClosingInstruction, is_withheld: bool) {
+        if !self.is_news(&order) && self.orders.get(&order.account) != Some(&order) {
+            return;
+        }
+        self.orders.insert(order.account, order);
+        self.withheld.forget(&order.account);
+        if is_withheld {
+            self.withheld.accounts.insert(order.account);
+        }
+    }
+
     /// On the agency's node, compares its orders with those that the ledger's entries hold.
     fn hear_held<D: Disk>(
         &mut self,
@@ -197,8 +231,9 @@ impl ClosingOrders {
         Arc::make_mut(&mut link.held).extend(held.iter().map(|it| (it.instruction.account, *it)));
         // A full disk is no error, since the ledger says this again on every link.
         self.learn(lattice, cx, &Vec::from_iter(held.iter().map(|it| it.instruction)));
-        let unconfirmed = held.iter().filter(|it| !it.is_confirmed).map(|it| self.orders[&it.instruction.account]);
-        send_orders(lattice, cx, peer, unconfirmed.collect());
+        let differs = |it: &&HeldOrder| it.is_confirmed == self.withheld.accounts.contains(&it.instruction.account);
+        let to_repeat = held.iter().filter(differs).map(|it| it.instruction.account);
+        self.links.entry(peer).or_default().untold.extend(to_repeat);
     }
 
     /// Keeps those of the ledger's orders that are later than its own. Says whether they are durable.
@@ -250,19 +285,14 @@ impl ClosingOrders {
             cx.neighbours.iter().filter(|(peer, it)| it.key == *role.network().ledger() && !peer.is_circuit());
         for peer in Vec::from_iter(uplinks.map(|(peer, _)| *peer)) {
             let link = self.links.entry(peer).or_default();
-            if link.sent_at_reset == reset {
-                continue;
+            if link.sent_at_reset != reset {
+                (link.sent_at_reset, link.withheld) = (reset, None);
+                let voided = full.lattice.closings_to_repeat();
+                let voided = voided.map(|(account, order)| ClosingInstruction::without_terms(account, order));
+                send_orders(&full.lattice, cx, peer, voided.collect());
             }
-            link.sent_at_reset = reset;
-            send_orders(&full.lattice, cx, peer, self.unfulfilled(&full.lattice));
+            self.tell_ledger(&full.lattice, cx, peer);
         }
-    }
-
-    fn unfulfilled(&self, lattice: &Lattice<impl BlockStore>) -> Vec<ClosingInstruction> {
-        let own = self.orders.values().filter(|order| !lattice.is_closed(&order.account));
-        let voided =
-            lattice.closings_to_repeat().map(|(account, order)| ClosingInstruction::without_terms(account, order));
-        own.copied().chain(voided).collect()
     }
 
     fn give<D: Disk>(
@@ -295,8 +325,13 @@ impl ClosingOrders {
         save(cx, &[order])?;
         self.keep(order);
         self.just_given.insert(account);
-        for peer in self.links.keys() {
-            cx.send(*peer, Message::Closing(ClosingMessage::Orders(vec![order])));
+        for (peer, link) in &mut self.links {
+            if link.withheld.is_some() || order.is_recall() {
+                link.untold.insert(account);
+            } else {
+                // A thief must not go on spending while this node waits for its chain.
+                cx.send(*peer, Message::Closing(ClosingMessage::Orders(vec![order])));
+            }
         }
         Ok(())
     }
@@ -336,8 +371,7 @@ impl Link {
             return true;
         }
         self.queried.insert(instruction.account, instruction);
-        let query = HeldOrder { instruction, until: instruction.order.last_checkpoint, is_confirmed: false };
-        self.unsent_queries.insert(instruction.account, query);
+        self.unsent_queries.insert(instruction.account, HeldOrder::unconfirmed(instruction));
         false
     }
 
@@ -414,6 +448,7 @@ impl<D: Disk> Node<D> {
     }
 
     pub(crate) fn poll_closing_orders(&mut self, cx: &mut Context<D>, owner: Option<&kestrel_wallet::Owner>) {
+        self.review_closing_orders();
         self.closing_orders.poll(&self.role, cx, self.notices.clock);
         if let Some(owner) = owner {
             self.ask_for_closing_orders(cx, owner.has_lost_chain());
@@ -452,11 +487,15 @@ impl<D: Disk> Node<D> {
         is_outdated: bool,
     ) -> Option<(Address, ClosingState)> {
         let (heir, state) = self.closing_orders.state(lattice, account, is_outdated)?;
-        let order = self.closing_orders.orders.get(account);
-        let is_early = order.is_some_and(|order| order.is_early_recall(self.end_of_cashing_out()));
-        if is_early && !matches!(state, ClosingState::Closed | ClosingState::InUse) {
-            return Some((heir, ClosingState::Lapsed));
-        }
+        let orders = &self.closing_orders;
+        let Some(order) = orders.orders.get(account) else { return Some((heir, state)) };
+        let state = match state {
+            ClosingState::Closed | ClosingState::InUse | ClosingState::Lapsed => state,
+            _ if orders.may_be_in_force(order) => state,
+            _ if order.is_early_recall(self.end_of_cashing_out()) => ClosingState::Lapsed,
+            _ if orders.withheld.accounts.contains(account) => ClosingState::Withheld,
+            _ => state,
+        };
         Some((heir, state))
     }
 
@@ -512,8 +551,11 @@ impl<D: Disk> Node<D> {
         self.closing_orders.orders.get(account).map(ClosingInstruction::terms)
     }
 
-    /// On the ledger, the orders that have come since the last call. The agency has signed each.
-    pub fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> {
-        std::mem::take(&mut self.closing_orders.orders).into_values().collect()
+    /// On the ledger, the orders that have been given or withheld since the last call. The agency has signed each.
+    pub fn take_closing_orders(&mut self) -> Vec<HeldOrder> {
+        let withheld = std::mem::take(&mut self.closing_orders.withheld).accounts;
+        let held =
+            |order: ClosingInstruction| HeldOrder { is_confirmed: !withheld.contains(&order.account), ..order.into() };
+        std::mem::take(&mut self.closing_orders.orders).into_values().map(held).collect()
     }
 }

@@ -1,0 +1,6 @@
+-- The last step of each account that has ever been excluded, as the agency's chain numbers them. See `exclusion_steps.rs`.
+CREATE TABLE exclusion_steps (address TEXT PRIMARY KEY, step INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+CREATE INDEX copy_of_exclusion_steps ON exclusion_steps (step);
+
+-- The files of kiosks' lists that have been read, each by the time in it.
+CREATE TABLE read_lists (kiosk TEXT NOT NULL, time INTEGER NOT NULL, PRIMARY KEY (kiosk, time)) STRICT, WITHOUT ROWID;

@@ -1,0 +1,20 @@
+# An old disk forgot exclusions, erasures and orders
+
+**Found by** a review of the known limits. After an old disk an excluded household was paid, erased details were back, and with no route to the ledger a phone was paid that had been ordered closed.
+
+**Cause.** Only the agency's disk had those changes. Reports of lost phones were on the chain already, so the same record now carries the rest.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is recorded? | Each decision, or each account's status. | The status. A duplicate's exclusion ends when it is joined to its original, so a restored decision would have excluded the original too. |
+| Which side is behind? | Compare the times of decisions, or count steps. | Steps. The books number a step before it is signed, so a higher one on the chain is one that they have lost. No calendar is read. |
+| Where does a lost step take effect? | As a second list beside the register, or in the books. | In the books, so every page and report agrees. Only an account whose record is lost too is held back from the chain's list. |
+| How does an old disk learn of an order? | Pay nobody after any start until the ledger has answered, or record the order as a report. | The record. The other way stops every round after a restart in a cut. |
+
+A first try failed for an order that was given just after a start: the call answered before the agency could sign. It now waits for the record, for ten seconds at most.
+
+**Cost.** Two blocks for each step and each closing, and a cent that is out of the reserve until they are final. A decision answers once a neighbour has its record. The first start after the upgrade records the existing ones.
+Every start reads the agency's chain into its index, which the first round or report did before.
+**What remains.** A record that no other device has yet goes with the disk, and the console says so until then. Corrections are not on the chain, since they are personal details.
+
+**Tests.** The three `old_disk_` cases of `unsaved_books.py`, and `later_changes.py`, which tries each order of changes on an old disk and on old books.
