@@ -351,3 +351,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An order that waited was carried out after its reason had ended](orders-that-wait.md) |
 | | [An old disk forgot exclusions, erasures and orders](exclusions-on-the-chain.md) |
 | | [Five reports that were false](reports-that-were-false.md) |
+| | [An erased household that enrolled the same phone again was never seen](erased-key-enrols-again.md) |

@@ -102,6 +102,7 @@ def approval_with_no_dry_run_pays_a_debt_that_came_later(binary: Path, trigger: 
         for name in ("old", "stall", "late"):
             register(office, name)
         funded_phones(office, "old", "stall", "late")
+        need(lambda: office.balance("old", at="agency") == 5000, "claim at the agency")
         office.stop("old", "stall", "late")
         close(office, "old", "agency")
         for payee, cents in (("stall", 2000), ("late", 1000)):

@@ -336,3 +336,26 @@ fn a_kiosk_no_longer_knows_an_erased_id_number() {
     };
     assert_eq!((twin(2, "Other|918273645||"), twin(3, "Other|100||")), (None, Some(account(100).to_string())));
 }
+
+#[test]
+fn an_erased_key_is_refused_or_listed() {
+    let offices = enrolled();
+    let (old_list, doubts) = (offices.list(), || offices.books().doubtful().unwrap());
+    erase(&offices, 1).unwrap();
+    tell_kiosk(&offices);
+    let again = Some(household(LEAVER));
+    let refused = offices.desk().record_enrolment(&offices.network, &offices.kiosk.key, (account(1), 70), again);
+    assert_eq!(refusal(refused), "erased");
+    offices.read(&old_list);
+    assert!(doubts().is_empty());
+
+    // A kiosk that has lost its books knows of no erasure.
+    fs::remove_file(offices.desk_file()).unwrap();
+    offices.enrol(1, 70, household(LEAVER));
+    assert_eq!(offices.read(&offices.list()).doubtful, 1);
+    assert_eq!(doubts()[0].household.doubt.as_deref(), Some("erased-key"));
+    assert_eq!(refusal(offices.books().decide(&account(1), true, 80)), "erased");
+    offices.books().decide(&account(1), false, 80).unwrap();
+    offices.fetch();
+    assert!(doubts().is_empty() && traces(&offices).is_empty() && waits_for_kiosk(&offices));
+}

@@ -794,3 +794,23 @@ fn an_heir_keeps_a_correction_unless_the_two_are_still_told_apart() {
         assert_eq!(books.details(&address(2)).unwrap().unwrap().members, members);
     }
 }
+
+#[test]
+fn a_later_phones_number_is_as_senior_as_that_phone() {
+    // Account 1 is replaced by 3, which gives a new number. The others enrol in the order of their accounts.
+    for (other, details, doubtful) in
+        [(2, "Bilal|999|7654321|", 3), (4, "Bilal|999|7654321|", 4), (2, "Amal|1234|7654321|", 2)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+        let mut records =
+            [(1, household("Amal|1234||")), (3, replacement("Amal|1234|7654321|")), (other, household(details))];
+        records.sort_by_key(|(account, _)| *account);
+        books.import(&list(99, records), false).unwrap();
+        books.set_closings(&[(address(1), Some(address(3)))].into()).unwrap();
+        let waiting = Vec::from_iter(books.doubtful().unwrap().into_iter().map(|it| it.household.address));
+        assert_eq!(waiting, [address(doubtful).to_string()], "{other} {details}");
+        books.decide(&address(doubtful), true, 9).unwrap();
+        assert!(books.held_back().unwrap().is_empty());
+    }
+}

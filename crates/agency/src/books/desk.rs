@@ -90,6 +90,7 @@ impl Books {
     ) -> Result<Option<String>> {
         let (mut sealed, mut identity) = (None, None);
         if let Some(details) = details {
+            self.refuse_if_tombstoned(&address.to_string())?;
             let details = details.checked()?;
             identity = likeness::id_key(&details.id_number).map(|key| identity_hash(kiosk, &key));
             let record = postcard::to_stdvec(&Registration { address, time, details });
@@ -213,6 +214,12 @@ impl SignedList {
 }
 
 impl KioskList {
+    /// What tells it from every other list. It says nothing of any household's details.
+    pub(super) fn fingerprint(&self) -> [u8; 32] {
+        let subject = (self.kiosk, self.time, self.registrations.len(), self.erasures.len());
+        blake3::hash(&postcard::to_stdvec(&subject).expect("plain data always serialises")).into()
+    }
+
     /// Reads a file that one of this agency's kiosks has signed.
     pub fn open(network: &Network, agency: &SecretKey, file: &[u8]) -> Result<Self> {
         sealing::read_signed_file(network, MAGIC, file, |list: &SignedList| list.kiosk.key)?.open(network, agency)

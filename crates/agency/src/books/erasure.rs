@@ -47,6 +47,13 @@ pub struct Erasure {
     hashes: Vec<i64>,
 }
 
+impl Erasure {
+    /// Whether a kiosk's record is a later enrolment. The one that was erased may have any date, since a calendar can be fast.
+    pub(super) fn is_followed_by(&self, kiosk: &str, time: u64) -> bool {
+        time >= self.erased_at && (kiosk != self.kiosk.to_string() || time != self.enrolled_at)
+    }
+}
+
 impl ErasureKey {
     pub fn of(agency: &SecretKey) -> Self {
         Self { agency: agency.public().address(), secret: blake3::derive_key("kestrel 2027 erasures", &agency.seed()) }
@@ -144,6 +151,12 @@ impl Books {
 
     pub(super) fn is_erased(&self, address: &str) -> Result<bool> {
         Ok(self.db.prepare_cached("SELECT 1 FROM erasures WHERE address = ?")?.exists([address])?)
+    }
+
+    pub(super) fn erasure_of(&self, account: &Address) -> Result<Erasure> {
+        let mut query = self.db.prepare_cached("SELECT tombstone FROM erasures WHERE address = ?")?;
+        let tombstone: Vec<u8> = query.query_row([account.to_string()], |row| row.get(0))?;
+        postcard::from_bytes(&tombstone).map_err(|_| Error::Damaged)
     }
 
     pub(super) fn erasures(&self) -> Result<Vec<Erasure>> {

@@ -20,6 +20,7 @@ const START_CHARACTERS: usize = "kes1".len() + size_of::<AddressStart>() * 8 / 5
 impl Books {
     /// The last step of each account that has ever been excluded or erased.
     pub fn exclusion_steps(&self) -> Result<BTreeMap<Address, ExclusionStep>> {
+        self.check_integrity("exclusion_steps")?;
         let query = "SELECT address, step FROM exclusion_steps UNION ALL SELECT address, ? FROM erasures";
         let mut steps = BTreeMap::new();
         for (address, step) in self.list(query, [ExclusionStep::ERASED.0], |row| <(String, u32)>::try_from(row))? {
@@ -34,6 +35,8 @@ impl Books {
         if self.unnumbered_steps()?.is_empty() {
             return Ok(());
         }
+        // On the chain, damage would pass for a person's decision, and outrank the backup that mends it.
+        ["decisions", "heirs", "closings", "erasures"].into_iter().try_for_each(|table| self.check_integrity(table))?;
         let writing = self.db.unchecked_transaction()?;
         self.unnumbered_steps()?.into_iter().try_for_each(|(account, step)| self.set_step(&account, step))?;
         Ok(writing.commit()?)

@@ -31,7 +31,8 @@ pub struct Household {
     /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`;
     /// a `shared-phone`, if its account is closed to `twin`, which may be another household's; `heir`, if `twin` is closed to it;
     /// a `closed-account`, if the two are alike only by way of an account that is closed to one; the `same-key` as `twin`;
-    /// or `erased`, if it has a number or the name that an erased `twin` had.
+    /// `erased`, if it has a number or the name that an erased `twin` had; or `erased-key`, if its own account is erased and has
+    /// been enrolled again. That one cannot be paid, and a decision against it takes it off the list.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
@@ -162,6 +163,8 @@ impl Books {
             let replacement = twin.as_ref().map(|twin| self.replacement(&statuses, entry, twin)).transpose()?.flatten();
             doubtful.push(Doubtful { household, twin: twin.map(|twin| statuses.household(twin)), replacement });
         }
+        let returned = self.returned_keys()?.into_iter().take(MOST_FOUND - doubtful.len());
+        doubtful.extend(returned.map(|household| Doubtful { household, twin: None, replacement: None }));
         Ok(doubtful)
     }
 
@@ -199,7 +202,8 @@ impl Books {
             "SELECT count(*) FILTER (WHERE members > 0), coalesce(sum(members), 0), count(*) FILTER (WHERE members = 0)
                    FROM households";
         let (households, people, stalls) = self.db.query_row(all, [], |row| row.try_into())?;
-        let mut tally = Tally { households, people, stalls, doubtful: statuses.with(Status::Doubtful).count() as u64 };
+        let doubtful = (statuses.with(Status::Doubtful).count() + self.returned_keys()?.len()) as u64;
+        let mut tally = Tally { households, people, stalls, doubtful };
         let unpaid = [Status::Doubtful, Status::Excluded, Status::Replaced];
         for members in unpaid.into_iter().flat_map(|status| statuses.with(status)).map(|entry| entry.details.members) {
             let count = if members > 0 { &mut tally.households } else { &mut tally.stalls };

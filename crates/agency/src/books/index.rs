@@ -15,6 +15,9 @@ pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is
 pub(super) const COPY_FOR_HEIR: u8 = 2;
 pub(super) const FROM_VERSION_4: u8 = 0;
 
+/// See [`Entry::seniority`].
+pub(super) type Seniority<'a> = (bool, bool, bool, bool, (u64, u64, &'a str));
+
 /// One row of that table.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Entry {
@@ -59,8 +62,13 @@ impl Entry {
     }
 
     /// Of two that are alike, the lower is taken for the original. A replacement is never that, whatever its kiosk's clock says.
-    pub fn seniority(&self) -> (bool, bool, bool, bool, (u64, u64, &str)) {
+    pub fn seniority(&self) -> Seniority<'_> {
         (self.shared_account.is_some(), self.details.lost_phone, self.is_doubted, self.is_backdated, self.enrolled())
+    }
+
+    /// The same for a phone that is known to be a household's next.
+    pub fn seniority_once_joined(&self) -> Seniority<'_> {
+        (self.shared_account.is_some(), false, self.is_doubted, self.is_backdated, self.enrolled())
     }
 }
 

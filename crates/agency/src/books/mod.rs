@@ -17,6 +17,7 @@
 //! | `kiosks`, `account_names` | the kiosks' names, and whose any account is |
 //! | `uplink` | a kiosk's health and its list, as the agency fetches them |
 //! | `erasure`, `erased_references`, `tombstones` | removing a household's details, here and at its kiosks |
+//! | `returned_keys` | erased households that enrol the same phone again |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
 //! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
@@ -46,6 +47,7 @@ mod lost_phones;
 mod overpayments;
 mod proposals;
 mod records;
+mod returned_keys;
 mod rounds;
 mod sealing;
 mod second_households;
@@ -109,6 +111,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/16-register-version.sql"),
     include_str!("schema/17-seen-reasons.sql"),
     include_str!("schema/18-exclusion-steps.sql"),
+    include_str!("schema/19-returned-keys.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever that, `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 17;

@@ -45,10 +45,10 @@ pub(super) struct ListPosition {
 impl Books {
     /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
     pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
-        let file = params![list.kiosk.to_string(), list.time.min(LATEST_TIME)];
-        let was_read = self.db.prepare("SELECT 1 FROM read_lists WHERE kiosk = ? AND time = ?")?.exists(file)?;
+        let file = [list.fingerprint()];
+        let was_read = self.db.prepare("SELECT 1 FROM read_lists WHERE fingerprint = ?")?.exists(file)?;
         self.import_from(list, is_kiosk_closed, !was_read, ListPosition::default(), |_| {
-            self.db.execute("INSERT OR IGNORE INTO read_lists VALUES (?, ?)", file)?;
+            self.db.execute("INSERT OR IGNORE INTO read_lists VALUES (?)", file)?;
             Ok(())
         })
     }
@@ -63,7 +63,7 @@ impl Books {
         mut next: ListPosition,
         note_end: impl FnOnce(ListPosition) -> Result<()>,
     ) -> Result<Imported> {
-        let before = self.statuses()?;
+        let (before, returned_before) = (self.statuses()?, self.returned_keys()?.len());
         let (db, kiosk) = (self.db.unchecked_transaction()?, list.kiosk.to_string());
         let mut imported = Imported { damaged: list.damaged, ..Imported::default() };
         let latest = "SELECT coalesce(max(time), 0) FROM records WHERE kiosk = ? AND NOT is_doubted";
@@ -80,6 +80,7 @@ impl Books {
                 self.add_record(&Registration { time, ..registration.clone() }, source)?;
             } else if is_news {
                 db.execute("INSERT OR IGNORE INTO unerased_at_kiosks VALUES (?, ?)", [&kiosk, &address])?;
+                self.note_returned_key(&kiosk, &Registration { time, ..registration.clone() })?;
             }
             if count_households(&db, &registration.address)? > households {
                 imported.added += 1;
@@ -105,12 +106,14 @@ impl Books {
         let after = self.statuses()?;
         imported.doubtful =
             after.with(Status::Doubtful).filter(|it| before.of(&it.address) != Status::Doubtful).count();
+        imported.doubtful += self.returned_keys()?.len().saturating_sub(returned_before);
         Ok(imported)
     }
 
     /// Records an enrolment at the agency's own desk. Returns false, and records nothing, if the account has a record.
     pub fn record_at_agency(&mut self, registration: Registration, agency: Address) -> Result<bool> {
         let (db, agency) = (self.db.unchecked_transaction()?, agency.to_string());
+        self.refuse_if_erased(&registration.address.to_string())?;
         if has_record(&db, &registration.address)? {
             return Ok(false);
         }
@@ -157,6 +160,9 @@ impl Books {
 
     /// The same, but one to pay is refused unless its twin is still the one that was `shown`, which is empty for none.
     pub fn decide_as_shown(&self, address: &Address, is_paid: bool, shown: Option<&str>, time: u64) -> Result<()> {
+        if !is_paid && self.answer_returned_key(&address.to_string())? {
+            return Ok(());
+        }
         let household = self.household(address)?.filter(|it| it.status != Status::Replaced).ok_or(UNKNOWN)?;
         let mut twins = if is_paid {
             household.twin.unwrap_or_default()

@@ -4,12 +4,13 @@
 //!    neighbour's phone too, so only some closings do (see `heirs`). About the others a person is asked.
 //! 2. The successions are judged from the most senior on. One that looks like a more senior one is doubtful, until a person
 //!    who was shown that twin has decided. So nobody can stop a neighbour's grant by giving her number.
+//! 3. A detail that only a later phone has is as senior as that phone. So a replacement cannot stop a neighbour's grant either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::MOST_HEIRS;
 
-use super::index::Entry;
+use super::index::{Entry, Seniority};
 use super::likeness::{Key, Likeness};
 use super::{Household, Status};
 
@@ -72,6 +73,10 @@ struct Judging<'a> {
     /// By the phone that they are closed to, the accounts of other successions that may yet be its household's.
     guests: BTreeMap<&'a str, Vec<&'a Entry>>,
     statuses: Vec<Status>,
+    /// For each, the successions that had one of its details first.
+    twins: Vec<Vec<usize>>,
+    /// The later phones of those that have been judged, until it is their turn.
+    later_phones: BTreeMap<Seniority<'a>, (usize, &'a Entry)>,
     /// For each, the paid successions that it is, or may be a duplicate of.
     originals: Vec<BTreeSet<usize>>,
     /// For each, the most senior of its unpaid twins, of theirs, and so on.
@@ -91,22 +96,26 @@ pub(super) enum Kind {
 impl Statuses {
     pub fn derive(facts: &Facts) -> Self {
         let mut successions = facts.successions();
-        successions.sort_by_key(|succession| succession.accounts.iter().map(|entry| entry.seniority()).min());
+        successions.sort_by_key(Succession::seniority);
         let mut judging = Judging {
             facts,
             successions: &successions,
             guests: facts.guests(&successions),
-            statuses: Vec::new(),
-            originals: Vec::new(),
-            unpaid_lines: Vec::new(),
+            statuses: vec![Status::Ok; successions.len()],
+            twins: vec![Vec::new(); successions.len()],
+            later_phones: BTreeMap::new(),
+            originals: vec![BTreeSet::new(); successions.len()],
+            unpaid_lines: vec![Vec::new(); successions.len()],
             first_with: BTreeMap::new(),
             first_paid_with: BTreeMap::new(),
             first_barred_with: BTreeMap::new(),
         };
         let mut outcome = Self::default();
-        for at in 0..successions.len() {
+        for (at, succession) in successions.iter().enumerate() {
+            judging.judge_later_phones(succession.seniority(), &mut outcome);
             judging.judge(at, &mut outcome);
         }
+        judging.judge_later_phones(None, &mut outcome);
         for account in facts.closings.keys().filter(|account| !facts.entries.contains_key(*account)) {
             if let Some(&status) = facts.recorded_heir(account).and_then(|heir| outcome.held_back.get(heir)) {
                 outcome.held_back.insert(account.clone(), status);
@@ -316,6 +325,15 @@ impl<'a> Succession<'a> {
         self.accounts[0]
     }
 
+    fn seniority(&self) -> Option<Seniority<'a>> {
+        self.accounts.iter().map(|entry| entry.seniority()).min()
+    }
+
+    /// Its first phone, and any other that is as senior once it no longer counts as a replacement.
+    fn is_early(&self, entry: &Entry) -> bool {
+        Some(entry.seniority_once_joined()) <= self.seniority()
+    }
+
     fn has_any(&self, addresses: &[String]) -> bool {
         self.accounts.iter().any(|entry| addresses.contains(&entry.address))
     }
@@ -342,17 +360,60 @@ impl<'a> Succession<'a> {
 impl Judging<'_> {
     fn judge(&mut self, at: usize, outcome: &mut Statuses) {
         let succession = &self.successions[at];
-        let kind = Kind::of(succession.latest());
         let guests = self.guests.get(succession.latest().address.as_str()).into_iter().flatten();
         let likenesses =
             Vec::from_iter(succession.accounts.iter().chain(guests).map(|entry| self.facts.likeness(entry)));
-        let twins = self.twins(kind, &likenesses);
-        let verdict = self.verdict(succession, &twins);
-        let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
-        self.statuses.push(status);
-        self.note_duplicates(at, &twins, outcome);
+        self.twins[at] = self.holders(at, likenesses.iter().flat_map(Likeness::looks_for));
+        self.conclude(at, outcome);
         // Its seniority is not its guests', who are filed by themselves.
-        for key in likenesses[..succession.accounts.len()].iter().flat_map(Likeness::filed_under) {
+        for (&entry, likeness) in succession.accounts.iter().zip(&likenesses) {
+            if succession.is_early(entry) {
+                self.file(at, likeness);
+            } else {
+                self.later_phones.insert(entry.seniority_once_joined(), (at, entry));
+            }
+        }
+    }
+
+    /// Compares the new details of later phones with all who have enrolled meanwhile. With no `next` succession, it does so for all.
+    fn judge_later_phones(&mut self, next: Option<Seniority>, outcome: &mut Statuses) {
+        while let Some(first) = self.later_phones.first_entry()
+            && next.is_none_or(|next| *first.key() < next)
+        {
+            let (at, entry) = first.remove();
+            let (succession, likeness) = (&self.successions[at], self.facts.likeness(entry));
+            let early = succession.accounts.iter().filter(|entry| succession.is_early(entry));
+            let known = BTreeSet::from_iter(early.flat_map(|entry| self.facts.likeness(entry).looks_for()));
+            let mut twins = self.holders(at, likeness.looks_for().into_iter().filter(|key| !known.contains(key)));
+            twins.retain(|twin| *twin != at && !self.twins[at].contains(twin) && !self.twins[*twin].contains(&at));
+            if !twins.is_empty() {
+                self.twins[at].extend(twins);
+                self.conclude(at, outcome);
+            }
+            self.file(at, &likeness);
+        }
+    }
+
+    /// Gives a succession the status that follows from its twins.
+    fn conclude(&mut self, at: usize, outcome: &mut Statuses) {
+        let succession = &self.successions[at];
+        let verdict = self.verdict(succession, &self.twins[at]);
+        let status = if self.facts.decision(succession) == Some(false) { Status::Excluded } else { verdict.status };
+        self.statuses[at] = status;
+        self.note_duplicates(at, outcome);
+        if matches!(status, Status::Doubtful | Status::Excluded) {
+            outcome.held_back.extend(succession.accounts.iter().map(|entry| (entry.address.clone(), status)));
+        }
+        let verdicts = std::iter::once(verdict).chain(std::iter::repeat(Verdict::REPLACED));
+        for (&entry, verdict) in succession.accounts.iter().zip(verdicts) {
+            outcome.accounts.insert(entry.address.clone(), (entry.clone(), verdict));
+        }
+    }
+
+    /// Lets those that follow find a succession by the details of one of its phones.
+    fn file(&mut self, at: usize, likeness: &Likeness) {
+        let (kind, status) = (Kind::of(self.successions[at].latest()), self.statuses[at]);
+        for key in likeness.filed_under() {
             if status != Status::Doubtful {
                 let holders =
                     if status == Status::Ok { &mut self.first_paid_with } else { &mut self.first_barred_with };
@@ -363,18 +424,12 @@ impl Judging<'_> {
             }
             self.first_with.entry((kind, key)).or_insert_with(|| vec![at]);
         }
-        if matches!(status, Status::Doubtful | Status::Excluded) {
-            outcome.held_back.extend(succession.accounts.iter().map(|entry| (entry.address.clone(), status)));
-        }
-        let verdicts = std::iter::once(verdict).chain(std::iter::repeat(Verdict::REPLACED));
-        for (&entry, verdict) in succession.accounts.iter().zip(verdicts) {
-            outcome.accounts.insert(entry.address.clone(), (entry.clone(), verdict));
-        }
     }
 
-    /// The more senior successions that one looks like. Those that are paid come first.
-    fn twins(&self, kind: Kind, likenesses: &[Likeness]) -> Vec<usize> {
-        let keys = Vec::from_iter(likenesses.iter().flat_map(Likeness::looks_for).map(|key| (kind, key)));
+    /// The successions of one's own kind that have been filed under these keys. Those that are paid come first.
+    fn holders(&self, at: usize, keys: impl Iterator<Item = Key>) -> Vec<usize> {
+        let kind = Kind::of(self.successions[at].latest());
+        let keys = Vec::from_iter(keys.map(|key| (kind, key)));
         let mut twins = Vec::new();
         for holders in [&self.first_paid_with, &self.first_with, &self.first_barred_with] {
             for key in &keys {
@@ -436,7 +491,8 @@ impl Judging<'_> {
     }
 
     /// A programme may have paid a duplicate before the original's list came, or before a person decided.
-    fn note_duplicates(&mut self, at: usize, twins: &[usize], outcome: &mut Statuses) {
+    fn note_duplicates(&mut self, at: usize, outcome: &mut Statuses) {
+        let twins = &self.twins[at];
         let mut note = |original: usize, duplicate: usize| {
             for account in &self.successions[original].accounts {
                 let known = outcome.duplicates.entry(account.address.clone()).or_default();
@@ -463,8 +519,8 @@ impl Judging<'_> {
             originals.extend(twins.iter().filter_map(|&twin| self.originals[twin].first()));
             originals.iter().for_each(|original| note(*original, at));
         }
-        self.originals.push(originals);
-        self.unpaid_lines.push(line.into_iter().take(MOST_COMPARED).collect());
+        self.originals[at] = originals;
+        self.unpaid_lines[at] = line.into_iter().take(MOST_COMPARED).collect();
     }
 }
 

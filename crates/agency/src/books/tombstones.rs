@@ -145,6 +145,7 @@ impl Books {
                  ON CONFLICT DO UPDATE SET id = (SELECT max(id) + 1 FROM enrolments), identity_hash = NULL, sealed = ?3",
                 params![account.to_string(), time, sealed_tombstone],
             )?;
+            db.execute("INSERT OR IGNORE INTO tombstoned VALUES (?)", [account.to_string()])?;
             db.execute("INSERT INTO pending_wipes VALUES (NULL)", [])?;
         }
         db.commit()?;

@@ -7,7 +7,7 @@ import { count, t, when } from "../common/text.js";
 import { close } from "./closings.js";
 import { detailList, householdLink } from "./details.js";
 import { erasuresCard } from "./erasure.js";
-import { attempt, card, explain, field, listed, table, tile } from "./parts.js";
+import { attempt, card, explain, field, listed, person, table, tile } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
 /** @typedef {{household: Household, twin: ?Household, replacement: ?{account: string, heir: string}}} Doubtful */
@@ -94,6 +94,11 @@ function doubt({ household, twin, replacement }, outcome, draw) {
     detailList(record),
     h("span.soft", {}, t("enrolled-at", { time: when(record.time) })),
   );
+  if (household.doubt === "erased-key") {
+    const seen = async () => void (await call(`households/${household.address}/decision`, { body: { pay: false } }));
+    const where = h("div.row", {}, person(household.kiosk), h("span.soft", {}, t("enrolled-at", { time: when(household.time) })));
+    return h("section.stack.doubt", {}, note("care", "warning", t("doubt-erased-key")), householdLink(household), where, h("div.row.choices", {}, choice("choice-seen", seen)));
+  }
   const isClosed = [household, twin].some((record) => record?.doubt === "shared-phone" || record?.status === "replaced");
   return h("section.stack.doubt", {},
     note("care", "warning", [t(`doubt-${household.doubt}`), replacement && !isClosed && household.details.lost_phone ? ` ${t("doubt-says-lost")}` : ""]),

@@ -47,9 +47,9 @@ struct Reading {
 
 impl Reading {
     fn of(books: &Books, reports: &[Report], recorded: RecordedExclusions, closings: usize) -> Result<Self, Error> {
-        // A full disk must not keep an exclusion from a running round. The next reading numbers it.
+        // Neither a full disk nor damage to the steps may keep a change from a running round. The next reading tries again.
         _ = books.number_exclusions();
-        let (exclusions, mut held_back) = (books.exclusion_steps()?, books.held_back()?);
+        let (exclusions, mut held_back) = (books.exclusion_steps().unwrap_or_default(), books.held_back()?);
         // These books may have lost the household's record too.
         for (account, _) in recorded.excluded.iter().filter(|(account, step)| exclusions.get(account) < Some(step)) {
             held_back.insert(*account, Fault::ExcludedHousehold);

@@ -2,5 +2,5 @@
 CREATE TABLE exclusion_steps (address TEXT PRIMARY KEY, step INTEGER NOT NULL) STRICT, WITHOUT ROWID;
 CREATE INDEX copy_of_exclusion_steps ON exclusion_steps (step);
 
--- The files of kiosks' lists that have been read, each by the time in it.
-CREATE TABLE read_lists (kiosk TEXT NOT NULL, time INTEGER NOT NULL, PRIMARY KEY (kiosk, time)) STRICT, WITHOUT ROWID;
+-- The files of kiosks' lists that have been read. See `KioskList::fingerprint`.
+CREATE TABLE read_lists (fingerprint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
