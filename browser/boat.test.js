@@ -21,8 +21,13 @@ test("one file makes a newcomer payable, and the answer brings her grant", async
   await kiosk.node.start();
   const phone = await office.phone("amina", kiosk, { name: "Amina", id_number: "1234", members: "1" });
 
+  await click(desk, "Boat");
+  await saved(desk, "Save the file");
+  await sees(desk, ".boat-write .note.care", "will refuse this file");
   await click(kiosk.page, "Boat");
   const file = await saved(kiosk.page, "Save the file");
+  await read(kiosk.page, file);
+  await sees(kiosk.page, ".boat-read .note.care", "was written here");
   const damaged = { ...file, name: "damaged.kestrel-boat", buffer: file.buffer.subarray(0, -1) };
   await read(desk, damaged, file, { ...file, name: "again.kestrel-boat" });
   await sees(desk, ".boat-read .note.bad", /damaged\.kestrel-boat: That file is damaged/);
@@ -36,9 +41,24 @@ test("one file makes a newcomer payable, and the answer brings her grant", async
   await click(desk, /^Pay .?20\.00/);
   await until(async () => (await agency.call("console")).money.reserve === 98_000 && (await agency.call("status")).provisional === 0);
   await click(desk, "Boat");
-  await read(kiosk.page, await saved(desk, "Save one for it"));
+  const answer = await saved(desk, "Save one for it");
+  assert.ok(answer.name.includes(kiosk.node.address.slice(4, 12)));
+  await read(kiosk.page, answer);
   await sees(kiosk.page, ".boat-read .note.good", "is read");
   await until(async () => (await phone.node.call("wallet")).money.final === 2000);
+  assert.equal((await agency.call("console")).money.unclaimed, 2000, "the claim has yet to cross");
+
+  // An answer with a notice and an erasure is news only once.
+  await agency.call("erasures", { accounts: [phone.node.address] });
+  office.rig.run("notice --text Rice --currency KES --time-zone UTC --data net/agency");
+  const news = await saved(desk, "Save one for it");
+  await read(kiosk.page, news);
+  await sees(kiosk.page, ".boat-read", /a new notice.*has had erased: .?1/s);
+  await read(desk, await saved(kiosk.page, "Save the file"));
+  await read(kiosk.page, { ...news, name: "twice.kestrel-boat" });
+  await sees(kiosk.page, ".boat-read .note.plain", /twice\.kestrel-boat.* has no new payment/);
+  assert.equal(await kiosk.page.locator(".boat-read .note.good").count(), 0);
+  assert.equal((await kiosk.node.call("enrolments")).desk.unsent, 0);
 
   for (const [language, refusal] of [["Français", /endommagé/], ["العربية", /تالف/]]) {
     await click(kiosk.page, language);
@@ -47,5 +67,4 @@ test("one file makes a newcomer payable, and the answer brings her grant", async
     await kiosk.page.locator(".boat-read button").click();
     await sees(kiosk.page, ".boat-read .note.bad", refusal);
   }
-  assert.equal((await agency.call("console")).money.unclaimed, 2000, "the claim has yet to cross");
 });

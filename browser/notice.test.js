@@ -56,7 +56,7 @@ test("a notice takes two people, and a stall reads it in three languages", async
   // A statement's days are the agency's, wherever the browser is.
   await click(desk, "Reports");
   assert.equal(await desk.locator(".statement input[type=date]").first().inputValue(), day(0));
-  assert.match(String((await saved(desk, "Save the statement")).buffer), /Amina/);
+  assert.match(String((await saved(desk, "Save the statement")).buffer), new RegExp(`^${day(0)}T.*Amina`, "m"));
   for (const input of await desk.locator(".statement input[type=date]").all()) await input.fill(day(-1));
   assert.doesNotMatch(String((await saved(desk, "Save the statement")).buffer), /Amina/);
 
@@ -77,7 +77,19 @@ test("a notice takes two people, and a stall reads it in three languages", async
   const other = await signIn(await office.console(agency), "Second");
   await click(other, "Waiting for approval");
   await sees(other, ".proposal", new RegExp(`A notice to every phone.*9,000\\.00.*${day(-1)}`, "s"));
+  // Selling ends while the till and the payer's confirmation are open.
+  const [till, slip] = [await rig.open(stall.node.link), await rig.open(payer.node.link)];
+  await till.evaluate(() => (location.hash = "#/till?amount=700&key=late"));
+  await sees(till, ".asking");
+  await slip.evaluate((to) => (location.hash = `#/amount?to=${to}`), stall.node.address);
+  await slip.locator("input").first().fill("7");
+  await slip.locator("input").first().press("Enter");
+  await sees(slip, ".slip");
+  assert.equal((await till.locator(".selling-ended .note").count()) + (await slip.locator(".selling-ended .note").count()), 0);
   await click(other, /^Approve$/);
+  await sees(till, ".selling-ended", "may not cash");
+  await sees(slip, ".selling-ended", "A stall may refuse");
+  await Promise.all([till.close(), slip.close()]);
   await sees(stall.page, ".agency-notice .note.bad", "The programme has ended");
   await shot(stall.page, "home-notice");
 

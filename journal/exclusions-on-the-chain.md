@@ -11,7 +11,7 @@
 | Where does a lost step take effect? | As a second list beside the register, or in the books. | In the books, so every page and report agrees. Only an account whose record is lost too is held back from the chain's list. |
 | How does an old disk learn of an order? | Pay nobody after any start until the ledger has answered, or record the order as a report. | The record. The other way stops every round after a restart in a cut. |
 
-A first try failed for an order that was given just after a start: the call answered before the agency could sign. It now waits for the record, for ten seconds at most.
+A first try failed for an order that was given just after a start: the call answered before the agency could sign. It now waits for the record. Ten seconds were too few, since a start takes eleven, so it waits for twenty at most.
 It also took a flipped bit in a decision for the end of an exclusion, and recorded that, so the restore of a sound backup let the household in. `flipped_bit_in_a_decision_pays_an_excluded_household` showed it. The tables are now checked before a step is numbered.
 
 **Cost.** Two blocks for each step and each closing, and a cent that is out of the reserve until they are final. A decision answers once a neighbour has its record. The first start after the upgrade records the existing ones.

@@ -352,3 +352,5 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An old disk forgot exclusions, erasures and orders](exclusions-on-the-chain.md) |
 | | [Five reports that were false](reports-that-were-false.md) |
 | | [An erased household that enrolled the same phone again was never seen](erased-key-enrols-again.md) |
+| | [Wallets and reports trusted a calendar](one-date.md) |
+| | [What the pages said about days and boat files](pages-at-the-end-of-a-day.md) |

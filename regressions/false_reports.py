@@ -108,7 +108,10 @@ def audit_passes_a_loss_that_is_marked_as_repaid(binary: Path, trigger: bool) ->
         send, payee, *true_sums = row.split(",")
         losses.write_text(f"{header}\n{send},{payee},500,0,500,0,0\n")
         audit = run("audit", "export")
-        said = audit.stderr.replace("FAILED: ", "") or f"{audit.stdout.splitlines()[0]} Warnings: {audit.stdout.count('Warning')}"
+        said = (
+            audit.stderr.replace("FAILED: ", "")
+            or f"{audit.stdout.splitlines()[0]} Warnings: {audit.stdout.count('Warning')}"
+        )
         return (
             "FAILED: the losses" in audit.stderr,
             f"amount,recovered,repaid,owed,due {','.join(true_sums)} became 500,0,500,0,0. {said[:70]}",

@@ -109,7 +109,7 @@ def after_a_loss(binary: Path, lose: Callable[[Path, Path], object]) -> tuple[bo
         for name, (_, after, _) in BEFORE_A_LOSS.items():
             after(desk, households[name])
         await_finality(office)
-        assert not desk.ask("GET console")["unsaved_changes"]
+        assert not desk.ask("GET console").get("unsaved_changes")
         office.stop("agency")
         lose(folder, copy)
         office.start("agency", uplink=True)

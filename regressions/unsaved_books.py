@@ -61,7 +61,7 @@ def old_disk_with_no_route_pays_a_phone_that_is_to_be_closed(binary: Path, trigg
         office.start("agency", near="kiosk")
 
         def may_sign() -> bool:
-            call(office, "POST wallet/overrule", {})
+            call(office, "POST wallet/overrule", {"confirm": True})
             return bool(office.get("agency", "status").get("may_sign"))
 
         need(may_sign, "readiness of the agency", 300)

@@ -160,7 +160,7 @@ pub fn round_report(
         let (address, amount) = grant.map(|(to, amount)| (to.to_string(), spreadsheet::amount(amount.cents()))).unzip();
         let due_on = state_of(*line).ok().and_then(|paid| paid.due_on(zone)).unwrap_or_default();
         let (state, reason, date, id) = match state_of(*line) {
-            Ok(paid) => (paid.state, "", spreadsheet::date(paid.time), paid.id.to_string()),
+            Ok(paid) => (paid.state, "", spreadsheet::date_in(paid.time, zone), paid.id.to_string()),
             Err(now) => {
                 ("not-paid", now.map(Fault::code).or(fault.as_deref()).unwrap_or(""), String::new(), String::new())
             }

@@ -20,6 +20,8 @@
 //!
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod allowance;
 pub mod audit;
 pub mod books;

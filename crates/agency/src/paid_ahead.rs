@@ -4,7 +4,7 @@
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
+use kestrel_lattice::{Acct, BlockStore, Day, Lattice, LocalBody, Ref};
 
 /// So many programmes may be paid ahead at once, and each may pay one account so many grants. A light wallet keeps 256 unclaimed sends,
 /// so those take at most half of that room, and hide no later grant.
@@ -45,8 +45,29 @@ impl NotDue {
     }
 }
 
-/// The day that a minute is in there, as `2027-06-01`.
+/// The day that begins in a due minute, as `2027-06-01`. One that was given before the first notice is a day of UTC, and stays that.
 pub fn day_of(minute: u32, zone: &TimeZone) -> String {
     let time = Timestamp::from_second(i64::from(minute) * 60).unwrap_or(Timestamp::MAX);
-    time.to_zoned(zone.clone()).date().to_string()
+    let local = time.to_zoned(zone.clone());
+    let is_day_of_utc = Day::of(minute).start() == minute && local.start_of_day().is_ok_and(|start| start != local);
+    if is_day_of_utc { time.to_zoned(TimeZone::UTC).date() } else { local.date() }.to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_due_day_from_before_the_first_notice_stays_in_every_zone() {
+        let first_minute = |zone: &TimeZone| {
+            (jiff::civil::date(2027, 2, 1).to_zoned(zone.clone()).unwrap().timestamp().as_second() / 60) as u32
+        };
+        for name in ["America/Port-au-Prince", "Pacific/Auckland", "UTC"] {
+            let zone = TimeZone::get(name).unwrap();
+            assert_eq!(
+                [&TimeZone::UTC, &zone].map(|given_in| day_of(first_minute(given_in), &zone)),
+                ["2027-02-01"; 2]
+            );
+        }
+    }
 }

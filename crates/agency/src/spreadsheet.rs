@@ -76,6 +76,15 @@ pub fn date(seconds: u64) -> String {
     time.map(|time| time.to_string()).unwrap_or_default()
 }
 
+/// The same by the clocks of a time zone, with its offset, so that a row has the day under which it was asked for.
+pub fn date_in(seconds: u64, zone: &jiff::tz::TimeZone) -> String {
+    let time = i64::try_from(seconds).ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    match time {
+        Some(time) if !zone.to_offset(time).is_zero() => time.display_with_offset(zone.to_offset(time)).to_string(),
+        _ => date(seconds),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -98,7 +98,7 @@ impl Statement {
             let details = books.details(payee)?;
             let people =
                 details.as_ref().and_then(Details::known_members).map(|people| people.to_string()).unwrap_or_default();
-            let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));
+            let (details, date) = (details.unwrap_or_default(), spreadsheet::date_in(grant.time, zone));
             let (payee, id) = (payee.to_string(), grant.id.to_string());
             // A donor adds up the amounts, so they leave out what has come back.
             let amount = spreadsheet::amount(grant.amount.cents() - grant.taken_back());

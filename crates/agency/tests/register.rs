@@ -569,6 +569,10 @@ fn old_books_end_a_report_only_by_an_act_that_would_end_it_in_any_books() {
     }
 }
 
+/// Those that came after version 17.
+const LATER_TABLES: &str =
+    "DROP TABLE exclusion_steps; DROP TABLE read_lists; DROP TABLE returned_keys; DROP TABLE tombstoned;";
+
 /// Makes the books in a folder those of version 9, and opens them again.
 fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     drop(books);
@@ -580,6 +584,7 @@ fn upgraded(books: Books, folder: &tempfile::TempDir) -> Books {
     let db = rusqlite::Connection::open(folder.path().join(FILE)).unwrap();
     let triggers = "SELECT group_concat('DROP TRIGGER ' || name, ';') FROM sqlite_schema WHERE instr(sql, 'UPDATE register_version')";
     db.execute_batch(&db.query_row(triggers, [], |row| row.get::<_, String>(0)).unwrap()).unwrap();
+    db.execute_batch(LATER_TABLES).unwrap();
     db.execute_batch(downgrade).unwrap();
     drop(db);
     Books::open(&folder.path().join(FILE)).unwrap()
@@ -599,7 +604,8 @@ fn an_upgrade_from_version_16_keeps_the_merge_of_a_respelt_replacement() {
         // The books may not have heard of the closing yet.
         let downgrade =
             "DELETE FROM closings; ALTER TABLE proposals DROP COLUMN seen_reasons; PRAGMA user_version = 16";
-        rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(downgrade).unwrap();
+        let downgrade = format!("{LATER_TABLES} {downgrade}");
+        rusqlite::Connection::open(folder.path().join(FILE)).unwrap().execute_batch(&downgrade).unwrap();
         let mut books = Books::open(&folder.path().join(FILE)).unwrap();
         books.set_closings(&[(address(2), Some(address(3)))].into()).unwrap();
         books.check().unwrap();

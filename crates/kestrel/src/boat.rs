@@ -118,9 +118,12 @@ fn report(path: &Path, outcome: Result<Value>) -> usize {
         }
     };
     if news["blocks"] == 0 && news["checkpoints"] == 0 {
-        println!("{path}: no new payment. It has been read before, or a later file has.");
+        println!("{path}: no new payment.");
     } else {
         println!("{path}: {} new blocks, and {} new checkpoints.", news["blocks"], news["checkpoints"]);
+    }
+    if news["has_notice"] == true {
+        println!("  It has brought a new notice from the agency.");
     }
     if news["has_more"] == true {
         println!("  Its writer had more than fits a file. The answer to this node's file has the rest.");

@@ -19,6 +19,8 @@
 //! | A new ledger key | `handover.rs`; the device's `ledger_key.rs`; the lattice's `handover.rs` and `rule/void.rs` |
 //! | The order in which sends are forced | `deadline.rs` |
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod api;
 mod closings;
 mod database;

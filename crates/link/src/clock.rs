@@ -52,6 +52,7 @@ impl Clock for SystemClock {
         Instant::now().max(instant + (since_boot() - since_boot_then))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "this is the one reading of it")]
     fn calendar(&self) -> SystemTime {
         SystemTime::now()
     }

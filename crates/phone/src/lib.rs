@@ -42,6 +42,7 @@ mod view;
 
 pub use calls::Phone;
 pub use calls::account::Account;
+pub use calls::calendar::since_1970;
 pub use calls::changes::{Change, Changes};
 pub use calls::codes::Scanned;
 pub use calls::debts::Debt;

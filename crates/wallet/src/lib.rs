@@ -30,6 +30,7 @@ pub mod advice;
 pub mod cash_out;
 mod claims;
 pub mod contest;
+pub mod date;
 mod due_dates;
 pub mod exclusions;
 pub mod full;

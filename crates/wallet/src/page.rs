@@ -242,6 +242,11 @@ impl<'a> Page<'a> {
         takings::by_period(self.owner, &*self.view, bounds)
     }
 
+    /// Whether those takings may have a sale or a refund in the wrong period, or lack it, because its date is in doubt.
+    pub fn may_misdate_trade(&self, bounds: &[u32]) -> bool {
+        takings::may_misdate(self.owner, &*self.view, bounds)
+    }
+
     /// Whether the history reaches back to final payments to her that came before a minute.
     pub fn has_settled_income_before(&self, minute: u32) -> bool {
         takings::has_settled_income_before(self.owner, &*self.view, minute)

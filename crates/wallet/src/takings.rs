@@ -1,14 +1,17 @@
 //! What customers have paid the owner in each period, and what she has refunded.
 //!
 //! Money counts once, in the period in which it came: a rejected sale adds only what was recovered, and its repayment adds the rest.
-//! A payment is dated as the history shows it, by its arrival or else by its payer's clock.
+//! A payment is dated as the history shows it, by the owner's clock or else by its payer's.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{BlockId, Day, Verdict};
 
+use crate::date::SLACK_MINUTES;
 use crate::history::{Direction, Stage};
 use crate::note::RequestName;
+use crate::owner::day_of;
 use crate::view::repaid_sends;
 use crate::{Owner, Payment, View};
 
@@ -38,14 +41,9 @@ enum Sale {
 pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<Takings> {
     let (Some(&from), Some(&to)) = (bounds.first(), bounds.last()) else { return Vec::new() };
     let entries = owner.history().entries();
-    // Reading a payment can take a disk access, so only those are read that either clock may put in these periods.
-    let dated = entries.iter().filter(|(_, entry)| entry.minute.is_none_or(|minute| (from..to).contains(&minute)));
-    let mut numbers = BTreeSet::from_iter(dated.map(|(number, _)| *number));
-    numbers.extend(owner.arrivals_in(from..to).filter_map(|send| view.number_of(send)));
-
     let mut periods = vec![Takings::default(); bounds.len() - 1];
     let mut sales = BTreeSet::new();
-    for number in numbers {
+    for number in candidates(owner, view, from..to) {
         let (Some(entry), Some(payment)) = (entries.get(&number), view.listed(number)) else { continue };
         let id = view.id_of(number);
         let Some(minute) = date(owner, view, &id, &payment).filter(|minute| (from..to).contains(minute)) else {
@@ -75,6 +73,44 @@ pub(crate) fn by_period(owner: &Owner, view: &dyn View, bounds: &[u32]) -> Vec<T
     periods
 }
 
+/// Reading a payment can take a disk access, so only those are read that either clock may put in these minutes.
+fn candidates(owner: &Owner, view: &dyn View, minutes: Range<u32>) -> BTreeSet<u32> {
+    // A send that is dated by the day has its last minute.
+    let by_payer = minutes.start..=Day::of(minutes.end).minute_in_send();
+    let entries = owner.history().entries().iter();
+    let dated = entries.filter(|(_, entry)| entry.minute.is_none_or(|minute| by_payer.contains(&minute)));
+    let is_served_within =
+        |send: &&BlockId| owner.served(send).and_then(|it| it.minute).is_some_and(|it| minutes.contains(&it));
+    let arrivals = owner.arrivals_in(minutes.clone()).chain(owner.arrivals_from(0).filter(is_served_within));
+    let arrivals = arrivals.filter_map(|send| view.number_of(send));
+    dated.map(|(number, _)| *number).chain(arrivals).collect()
+}
+
+/// Whether a sale or a refund may belong in one of these periods, and is dated outside it.
+pub(crate) fn may_misdate(owner: &Owner, view: &dyn View, bounds: &[u32]) -> bool {
+    let (Some(&from), Some(&to)) = (bounds.first(), bounds.last()) else { return false };
+    let period = |minute: u32| bounds.partition_point(|bound| *bound <= minute);
+    // A payment can arrive days after it is signed. But if it is dated before that, or after now, a calendar has been wrong.
+    let is_misdated = |date: u32, signed: u32| {
+        let is_possible =
+            date.saturating_add(SLACK_MINUTES) >= signed && date.saturating_sub(SLACK_MINUTES) <= owner.today();
+        !is_possible && period(date) != period(signed) && (from..to).contains(&signed)
+    };
+    candidates(owner, view, from..to).into_iter().any(|number| {
+        let Some(sale) = view.listed(number).filter(|payment| owner.is_from_customer(view, payment)) else {
+            return false;
+        };
+        let (id, Some(signed)) = (view.id_of(number), earliest_minute(view, &sale)) else { return false };
+        let refunded = owner.refund_of(view, &id).and_then(|refund| view.payment(&refund)?.minute);
+        let is_sale_in_doubt = match (own_date(owner, &id), day_of(view, &sale)) {
+            (Some(arrived), _) => is_misdated(arrived, signed),
+            (None, Some(day)) => period(day.start()) != period(day.minute_in_send()),
+            (None, None) => false,
+        };
+        is_sale_in_doubt || refunded.is_some_and(|refunded| is_misdated(refunded, signed))
+    })
+}
+
 /// Whether the oldest final payments to her in the history came before a minute. Any one payer's clock may be wrong, so most of
 /// them must say so.
 pub(crate) fn has_settled_income_before(owner: &Owner, view: &dyn View, minute: u32) -> bool {
@@ -93,9 +129,19 @@ pub(crate) fn has_settled_income_before(owner: &Owner, view: &dyn View, minute: 
 
 /// A repayment has no date of its own, so after a lost disk it has its sale's.
 fn date(owner: &Owner, view: &dyn View, id: &BlockId, payment: &Payment) -> Option<u32> {
-    match (owner.arrived(id).and_then(|arrived| arrived.date()), payment.repays) {
+    match (own_date(owner, id), payment.repays) {
         (Some(minute), _) => Some(minute),
-        (None, Some(repays)) => view.payment(&repays.send)?.minute,
-        (None, None) => payment.minute,
+        (None, Some(repays)) => earliest_minute(view, &view.payment(&repays.send)?),
+        (None, None) => earliest_minute(view, payment),
     }
+}
+
+/// By the owner's clock, when a payment reached her as news, or else when she served it.
+fn own_date(owner: &Owner, send: &BlockId) -> Option<u32> {
+    owner.arrived(send)?.date().or_else(|| owner.served(send)?.minute)
+}
+
+/// By its payer's clock.
+fn earliest_minute(view: &dyn View, payment: &Payment) -> Option<u32> {
+    day_of(view, payment).map(Day::start).or(payment.minute)
 }

@@ -13,6 +13,8 @@
 //! | `assets/sim` | the simulator's page; its calls are in `src/sim` |
 //! | `assets/vendor` | Mozilla's Fluent runtime |
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod assets;
 pub mod console;
 pub mod download;

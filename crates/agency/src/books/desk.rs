@@ -13,6 +13,7 @@ use rusqlite::{OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::erasure::ERASED;
 use super::sealing::{self, UNREADABLE};
 use super::{Books, Details, Erasure, Error, Result, likeness};
 
@@ -90,7 +91,9 @@ impl Books {
     ) -> Result<Option<String>> {
         let (mut sealed, mut identity) = (None, None);
         if let Some(details) = details {
-            self.refuse_if_tombstoned(&address.to_string())?;
+            if self.is_tombstoned(&address.to_string())? {
+                return Err(ERASED);
+            }
             let details = details.checked()?;
             identity = likeness::id_key(&details.id_number).map(|key| identity_hash(kiosk, &key));
             let record = postcard::to_stdvec(&Registration { address, time, details });

@@ -5,17 +5,12 @@
 
 use rusqlite::params;
 
-use super::erasure::ERASED;
 use super::{Books, Household, Registration, Result, Status, index};
 
 impl Books {
-    /// At a kiosk, refuses an account whose record it has erased.
-    pub(super) fn refuse_if_tombstoned(&self, address: &str) -> Result<()> {
-        if self.db.prepare("SELECT 1 FROM tombstoned WHERE address = ?")?.exists([address])? {
-            Err(ERASED)
-        } else {
-            Ok(())
-        }
+    /// At a kiosk, whether it has erased an account's record.
+    pub(super) fn is_tombstoned(&self, address: &str) -> Result<bool> {
+        Ok(self.db.prepare_cached("SELECT 1 FROM tombstoned WHERE address = ?")?.exists([address])?)
     }
 
     /// Takes note of a kiosk's record of an erased account, unless that is from before the erasure.

@@ -132,6 +132,16 @@ impl Books {
         Ok(false)
     }
 
+    /// At a kiosk, how many records of an order it has yet to erase.
+    pub fn unobeyed_erasures(&self, network: &Network, kiosk: &Address, order: &[u8]) -> Result<usize> {
+        let order: Vec<Replacement> = sealing::read_signed_file(network, ORDER, order, |_| *network.agency())?;
+        let mut count = 0;
+        for line in order.iter().filter(|line| line.kiosk == *kiosk) {
+            count += usize::from(!self.is_tombstoned(&line.account.to_string())?);
+        }
+        Ok(count)
+    }
+
     /// At a kiosk, carries out its part of an order, and returns how many records that is. Each tombstone goes to the end of the list,
     /// so that the agency sees it. The file has traces of the records until [`Books::wipe`].
     pub fn obey_erasure_order(&mut self, network: &Network, kiosk: &Address, order: &[u8], time: u64) -> Result<usize> {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reqwest::Method;
@@ -40,7 +40,7 @@ pub fn back_up(data: &Path, to: &Path) -> Result<()> {
     }
     written.with_context(|| format!("nothing was written to {}", path.display()))?;
     if is_earlier_unreadable {
-        let aside = to.join(format!("unreadable-{}.backup", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()));
+        let aside = to.join(format!("unreadable-{}.backup", kestrel_node::api::since_1970().as_nanos()));
         fs::rename(&path, &aside)?;
         eprintln!("The earlier backup is damaged, or is another network's. It is kept as {}.", aside.display());
     }

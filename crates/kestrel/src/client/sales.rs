@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 
 use anyhow::{Result, anyhow, ensure};
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan, Zoned};
+use jiff::{Timestamp, ToSpan};
 use kestrel_lattice::BlockId;
 use reqwest::Method;
 use serde_json::Value;
@@ -34,7 +34,8 @@ pub struct Refund {
 }
 
 pub fn takings(Takings { days, node }: &Takings) -> Result<()> {
-    let (today, mut midnights) = (Zoned::now().date(), Vec::new());
+    let now = Timestamp::UNIX_EPOCH.checked_add(kestrel_node::api::since_1970())?;
+    let (today, mut midnights) = (now.to_zoned(TimeZone::system()).date(), Vec::new());
     for day in 1 - days..=1 {
         midnights.push((today + day.days()).to_zoned(TimeZone::system())?.timestamp().as_second().to_string());
     }
@@ -54,7 +55,7 @@ fn table(takings: &Value) -> String {
         lines.push(row([&day, &sales, &taken, &provisional, &refunds, &refunded]));
     }
     if takings["incomplete"] == true {
-        lines.push("these sums may be too low, because the wallet lacks some earlier payments".into());
+        lines.push("these sums may be too low, because the wallet lacks some earlier payments or their dates".into());
     }
     lines.join("\n")
 }

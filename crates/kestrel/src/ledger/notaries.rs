@@ -71,7 +71,7 @@ pub fn appoint(Appoint { roster: file, members, network, agency, forget_earlier 
     earlier.sort_by_key(Roster::serial);
     earlier.dedup();
     // The time, so that a later roster wins even if no earlier one is at hand.
-    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let now = kestrel_node::api::since_1970().as_millis() as u64;
     let serial = earlier.last().map_or(now, |last| now.max(last.serial() + 1));
     if *forget_earlier {
         earlier.clear();

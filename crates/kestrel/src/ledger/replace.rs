@@ -116,7 +116,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     // The key is made here, so that it can never have signed anything else.
     let key = SecretKey::from_seed(rand::random());
-    plan.sign(&mut merged, &agency.key, &key, std::time::UNIX_EPOCH.elapsed()?.as_secs());
+    plan.sign(&mut merged, &agency.key, &key, kestrel_node::api::since_1970().as_secs());
     merged.store_mut().commit()?;
     merged.store_mut().sync()?;
     match database {

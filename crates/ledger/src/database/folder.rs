@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::SystemTime;
 
 use kestrel_lattice::Network;
 
@@ -143,7 +142,7 @@ pub(super) fn replace_copy(
 }
 
 fn set_aside(dir: &Path) -> std::io::Result<()> {
-    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let time = kestrel_node::api::since_1970().as_secs();
     // The database goes first: without its log it would pass for an old copy.
     for suffix in ["", "-wal", "-shm"] {
         match fs::rename(dir.join(format!("{FILE}{suffix}")), dir.join(format!("corrupt-{time}.sqlite{suffix}"))) {

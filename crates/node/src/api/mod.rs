@@ -24,7 +24,8 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kestrel_phone::{Peers, Phone};
-pub use kestrel_phone::{await_witness, hash_of_key, minute};
+pub use kestrel_phone::{await_witness, hash_of_key, minute, since_1970};
+pub use kestrel_wallet::date::EARLIEST_MINUTE;
 pub use page_origin::page_host;
 pub use payments::seconds_to_wait;
 pub use port::Port;
@@ -34,9 +35,6 @@ use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 pub use waiting_payer::WaitingPayerView;
-
-/// The start of 2025, in minutes since 1970. A calendar that shows an earlier time has been reset.
-pub const EARLIEST_MINUTE: u32 = 28_928_160;
 
 pub(crate) use self::reports::Counts;
 

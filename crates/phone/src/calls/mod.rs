@@ -1,6 +1,7 @@
 //! The calls. Each runs on the device's thread, and answers only once whatever it signed or calls final is durable.
 
 pub mod account;
+pub mod calendar;
 pub mod changes;
 pub mod codes;
 pub mod debts;

@@ -3,7 +3,7 @@
 use kestrel_lattice::BlockId;
 use kestrel_wallet::Refusal;
 
-use super::pay::{ASK_AGAIN, WAIT_FOR_ANSWER, minute_of};
+use super::pay::{ASK_AGAIN, WAIT_FOR_ANSWER};
 use crate::awake::{self, Stopwatch};
 use crate::{Error, LockedOrder, Payment, Phone, await_witness};
 
@@ -13,7 +13,7 @@ impl Phone {
     pub async fn refund(&self, sale: BlockId) -> Result<Payment, Error> {
         // That fetches a sale which a restored wallet has yet to list.
         self.history_entry(sale).await?;
-        let (saved, minute, began) = (self.handle.saved(), minute_of(&*self.clock), Stopwatch::start());
+        let (saved, minute, began) = (self.handle.saved(), self.date().await?.minute, Stopwatch::start());
         let mut permit = self.pin.permit(LockedOrder::new("refund", &sale))?;
         let id = loop {
             match permit.use_for(self.reviewed(move |device| device.refund(&sale, minute))).await? {

@@ -15,11 +15,12 @@ pub(crate) const MOST_BOUNDS: usize = 32;
 pub struct TakingsReport {
     /// Earliest first.
     pub periods: Vec<PeriodTakings>,
-    /// Whether this light wallet may lack some of those payments: it is still fetching them, or its history has had no room.
+    /// Whether some of those payments may be missing or in another period: a light wallet is still fetching them or has had no room,
+    /// or a calendar has been wrong.
     pub incomplete: bool,
 }
 
-/// One period's trade. Sums are in cents, and a payment is dated by `arrived`, or else by its payer's clock.
+/// One period's trade. Sums are in cents, and a payment is dated by `arrived`, else by when it was served, and else by its payer's clock.
 #[derive(Debug, Clone, Serialize, ToSchema)]
 pub struct PeriodTakings {
     /// Its start, in seconds since 1970.
@@ -40,6 +41,7 @@ impl Phone {
     /// The takings from each of these times to the next. They are whole minutes, in seconds since 1970.
     pub async fn takings(&self, bounds: Vec<u64>) -> Result<TakingsReport, Error> {
         let minutes = minutes_of(&bounds).ok_or(Error::BadPeriods)?;
+        let is_date_in_doubt = self.date().await?.contradicted_by.is_some();
         let report = self.look(move |view| {
             if !view.has_compared() {
                 return Err(Error::NotCaughtUp);
@@ -49,7 +51,8 @@ impl Phone {
                 PeriodTakings { from, sales, taken, provisional, refunds, refunded }
             };
             let periods = bounds.into_iter().zip(view.page.takings(&minutes)).map(period).collect();
-            Ok(TakingsReport { periods, incomplete: view.may_lack_incomes_from(minutes[0]) })
+            let may_be_misdated = is_date_in_doubt || view.page.may_misdate_trade(&minutes);
+            Ok(TakingsReport { periods, incomplete: may_be_misdated || view.may_lack_incomes_from(minutes[0]) })
         });
         report.await?
     }

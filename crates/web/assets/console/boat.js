@@ -9,7 +9,7 @@ import { attempt, card, explain, field, person, save, state, table, today } from
 /** @typedef {{address: string, name: ?string, checkpoint: number, read_at: number}} Writer */
 /** @typedef {{percent: number, largest: number, writers: Writer[]}} Status */
 /** @typedef {{added: number, doubtful: number, known: number, damaged: number}} Imported */
-/** @typedef {{blocks: number, checkpoints: number, has_more: boolean, has_list: boolean, households: ?Imported, list_left_out: boolean, erased: number}} News */
+/** @typedef {{writer: string, blocks: number, checkpoints: number, has_notice: boolean, has_lost_records: boolean, has_more: boolean, has_list: boolean, households: ?Imported, list_left_out: boolean, erased: number}} News */
 
 const PROGRESS_MS = 500;
 
@@ -74,9 +74,15 @@ function readCard() {
  * @param {string} file
  * @param {News} news
  */
-function newsOf(file, { blocks, checkpoints, has_more: hasMore, has_list: hasList, households, list_left_out: isListLeftOut, erased }) {
+function newsOf(file, news) {
+  const { writer, blocks, checkpoints, has_more: hasMore, has_list: hasList, households, list_left_out: isListLeftOut, erased } = news;
+  const [isOwn, hasPayments] = [writer === state.node.address, blocks + checkpoints > 0];
   return [
-    blocks + checkpoints > 0 ? note("good", "yes", t("boat-news", { file, blocks: count(blocks), checkpoints: count(checkpoints) })) : note("plain", "yes", t("boat-no-news", { file })),
+    isOwn ? note("care", "warning", t("boat-own", { file })) : person(writer),
+    hasPayments && note("good", "yes", t("boat-news", { file, blocks: count(blocks), checkpoints: count(checkpoints) })),
+    !hasPayments && !isOwn && note("plain", "yes", t("boat-no-news", { file })),
+    news.has_lost_records && note("bad", "warning", t("boat-lost-records")),
+    news.has_notice && note("good", "yes", t("boat-notice")),
     hasMore && note("care", "warning", t("boat-more")),
     households && note(households.doubtful ? "care" : "good", "yes", t("imported", { ...households, file: t("tab-households") })),
     households && households.damaged > 0 && note("care", "warning", t("imported-damaged", { damaged: households.damaged })),
@@ -91,8 +97,10 @@ function writeCard(watch) {
   const [list, outcome] = [h("div.stack"), h("div.stack", { role: "status" })];
   const writeFor = (/** @type {string[]} */ readers) =>
     attempt(outcome, async () => {
-      await withProgress(outcome, [], save(`${state.node.address.slice(4, 12)}-${today()}.kestrel-boat`, "boat/write", { body: { readers } }));
-      return note("good", "yes", t("boat-written"));
+      const ends = [state.node.address, ...readers].map((address) => address.slice(4, 12)).join("-for-");
+      await withProgress(outcome, [], save(`${ends}-${today()}.kestrel-boat`, "boat/write", { body: { readers } }));
+      const isForNobody = state.node.role === "agency" && (await status()).writers.length === 0;
+      return isForNobody ? note("care", "warning", t("boat-written-for-nobody")) : note("good", "yes", t("boat-written"));
     });
   const row = (/** @type {Writer} */ { address, name, checkpoint, read_at: readAt }) => [
     name ? h("bdi", {}, name) : person(address),

@@ -1,6 +1,7 @@
 // What the agency has told every phone.
 
 import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
 import { lastCashOutDay, noticeLines } from "../common/notice.js";
 import { t } from "../common/text.js";
 import { state } from "./state.js";
@@ -21,6 +22,21 @@ export function noticeCard(watch) {
     show(card, h("h2", {}, t("agency-notice")), lines);
   });
   return card;
+}
+
+/**
+ * A warning once the last day for selling is over. It comes even while the screen stays open.
+ * @param {(draw: () => void) => void} watch
+ * @param {"seller" | "buyer"} reader
+ * @returns {Element}
+ */
+export function sellingEnded(watch, reader) {
+  const place = h("div.stack.selling-ended", { role: "status", hidden: true });
+  watch(() => {
+    place.hidden = !held()?.selling_has_ended;
+    show(place, !place.hidden && note("bad", "no", t(`selling-ended-${reader}`)));
+  });
+  return place;
 }
 
 export function cashOutDeadline() {

@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { withPin } from "../common/pin.js";
 import { explain, money, t, when } from "../common/text.js";
+import { sellingEnded } from "./notice.js";
 import { draft, forget, hasTriedRequest, orderOf, outcome, sign, unanswered, update } from "./orders.js";
 import { amountForm, ARM_MS, faceOf, heading, nameOf, person, to } from "./parts.js";
 import { noteShown, wasShown } from "./request.js";
@@ -194,6 +195,7 @@ export function confirm({ key }, { watch, left }) {
   return [
     heading(t("confirm")),
     h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(order.to), h("p.code.soft", {}, order.to)),
+    order.to !== state.wallet.agency && sellingEnded(watch, "buyer"),
     advice,
     complaint,
     words,

@@ -4,6 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
+import { sellingEnded } from "./notice.js";
 import { amountForm, heading, ignoreDoubleTap, to } from "./parts.js";
 import { recall, remember, state } from "./state.js";
 import { beginSale } from "./till.js";
@@ -24,6 +25,7 @@ export function request(_, { watch }) {
   watch(() => show(limitButton, t("limit-is", { limit: money(state.wallet.limit) })));
   return [
     heading(t("request")),
+    sellingEnded(watch, "seller"),
     amountForm({ label: t("how-much"), action: [icon("code"), t("show-code")], done: beginSale }),
     anyAmount,
     limitButton,

@@ -5,6 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { picture } from "../common/qr.js";
 import { explain, money, t } from "../common/text.js";
+import { sellingEnded } from "./notice.js";
 import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { answerOn, claimOffer, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
@@ -92,7 +93,7 @@ export function till(request, { watch, left }) {
   document.addEventListener("visibilitychange", refresh, { signal: left });
   const { address } = state.wallet ?? { address: "" };
   const scan = h("a.button", { href: to("scan", { only: 1, amount, key }) }, icon("scan"), t("code-scan-offer"));
-  return [heading(t("request")), h("div.row.asking", {}, person(address), amount && h("p.total", {}, money(Number(amount)))), code, progress, others, scan, copy];
+  return [heading(t("request")), sellingEnded(watch, "seller"), h("div.row.asking", {}, person(address), amount && h("p.total", {}, money(Number(amount)))), code, progress, others, scan, copy];
 }
 
 /** @param {Arrival} arrival */

@@ -82,6 +82,8 @@ pub(super) struct BoatNews {
     blocks: u32,
     /// How many checkpoints were new.
     checkpoints: u32,
+    /// Whether it has brought a new notice from the agency.
+    has_notice: bool,
     /// Whether its writer had more than fits a file. Its answer to this node's next file has the rest.
     has_more: bool,
     /// Whether it has another node's list of households.
@@ -91,7 +93,7 @@ pub(super) struct BoatNews {
     /// Whether the agency's node has left that list out, since it has yet to compare its blocks with a peer's. The rest of the file
     /// is in. Read it again later.
     list_left_out: bool,
-    /// On a kiosk, how many of its records the agency has had erased.
+    /// On a kiosk, how many more of its records the agency has had erased.
     erased: usize,
     /// Whether this node wrote it, and its books have since lost records or erasures that it has. It may be their only copy.
     has_lost_records: bool,
@@ -243,6 +245,8 @@ async fn positions(console: &Arc<Console>, readers: &[String]) -> Result<Vec<Pos
 pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Result<Json<BoatNews>, Problem> {
     let (file, reader) = (console.boat.receive(body).await?, console.clone());
     let own = console.office.identity.address();
+    let notice = || console.handle.with(|device| device.notice().map(|notice| notice.version()));
+    let earlier_notice = notice().await?;
     let read = aside(move || {
         reader.boat.alone(|progress| {
             let file = BoatFile::open(file, &reader.office.network)?;
@@ -255,6 +259,7 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         })
     });
     let (writer, boat::Summary { blocks, checkpoints, has_more, households: list }) = read.await??;
+    let has_notice = notice().await? != earlier_notice;
     let (mut has_list, mut households, mut list_left_out, mut erased) = (false, None, false, 0);
     let mut has_lost_records = false;
     match list {
@@ -264,7 +269,11 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
             has_lost_records = aside(lacks).await?.unwrap_or(true);
         }
         Some(order) if Books::is_erasure_order(&order) && console.role == Role::Registrar => {
-            let obeyed = aside(move || console.office.obey_erasure_order(&order));
+            let obeyed = aside(move || {
+                let office = &console.office;
+                let new = office.blocking_books(|books| books.unobeyed_erasures(&office.network, &own, &order))?;
+                if new > 0 { office.obey_erasure_order(&order).map(|_| new) } else { Ok(0) }
+            });
             erased = obeyed.await?.map_err(super::books::problem)?;
         }
         Some(list) if !Books::is_erasure_order(&list) => {
@@ -284,6 +293,7 @@ pub(super) async fn read(State(console): State<Arc<Console>>, body: Body) -> Res
         writer,
         blocks,
         checkpoints,
+        has_notice,
         has_more,
         has_list,
         households,

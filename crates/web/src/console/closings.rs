@@ -21,6 +21,8 @@ use super::{Console, has_ever_caught_up, has_history, refuse};
 const MOST_LISTED: usize = 100;
 /// A call waits so many times so long for the ledger to carry its order out.
 const LOOKS: usize = 50;
+/// The same for the record of an order that must wait. That outlasts the eleven seconds after a start in which nothing is signed.
+const LOOKS_FOR_RECORD: usize = 100;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Deserialize, ToSchema)]
@@ -63,7 +65,7 @@ pub(super) struct Closings {
 
 /// Close an account for good, and forward its money to an heir
 ///
-/// The same call can be made again. It waits ten seconds for the ledger.
+/// The same call can be made again. It waits ten seconds for the ledger. If the order must wait, it waits up to twenty until that is safe.
 #[utoipa::path(post, path = "/v1/closings", operation_id = "close_account", responses(
     (status = 200, description = "The order is signed and durable: see `state`", body = Closing),
     (status = 403, description = "This is not the agency's node"),
@@ -103,7 +105,14 @@ pub(super) async fn close(
         console.say_same_household(account, heir, is_same).await?;
     }
     for _ in 0..LOOKS {
-        if !console.handle.with(move |device| is_under_way(device, &account)).await? {
+        let closing = console.handle.with(move |device| device.closing(&account)).await?;
+        if !matches!(closing, Some((_, ClosingState::Sent | ClosingState::Correcting))) {
+            break;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    for _ in 0..LOOKS_FOR_RECORD {
+        if !console.handle.with(move |device| is_record_under_way(device, &account)).await? {
             break;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -111,10 +120,9 @@ pub(super) async fn close(
     one(State(console), Path(account.to_string())).await
 }
 
-/// Whether an order should get further in a moment. If it must wait, its record should reach as many devices as it can.
-fn is_under_way(device: &Device<Folder>, account: &Address) -> bool {
+/// Whether an order must wait, and its record has yet to reach all the devices that it can.
+fn is_record_under_way(device: &Device<Folder>, account: &Address) -> bool {
     match (device.closing(account).map(|(_, state)| state), device.book_record_state()) {
-        (Some(ClosingState::Sent | ClosingState::Correcting), _) => true,
         (Some(ClosingState::OverQuota), record) => matches!(record, BookRecordState::Saving | BookRecordState::Saved),
         (Some(ClosingState::NoUplink), record) => record == BookRecordState::Saving,
         _ => false,
@@ -231,7 +239,7 @@ pub(super) fn add_state(device: &Device<Folder>, progress: &mut serde_json::Valu
 
 /// The terms of an order that is given now. A recall states the `uncollected` cents.
 pub(super) fn terms(uncollected: Option<u64>) -> ClosingTerms {
-    ClosingTerms { given: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64, uncollected }
+    ClosingTerms { given: kestrel_node::api::since_1970().as_millis() as u64, uncollected }
 }
 
 pub(super) fn problem(refusal: ClosingRefusal) -> Problem {

@@ -5,37 +5,37 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use kestrel_node::Device;
-use kestrel_node::api::{EARLIEST_MINUTE, Problem, minute};
+use kestrel_node::api::{Problem, minute, since_1970};
 use kestrel_store::Folder;
+use kestrel_wallet::date;
 
 use super::refuse;
 
-/// Two calendars that differ by no more than so many minutes agree.
-const SLACK_MINUTES: u32 = 60;
+/// What day it is, as far as this node can tell.
+fn date(device: &Device<Folder>) -> date::Date {
+    date::Date::of(minute(), device.state_root().map(|root| root.minute), device.ledger_calendar())
+}
 
 /// The agency's date in minutes since 1970, for every step that cannot be undone. It is refused while the calendar is in doubt.
 pub(super) fn sure_minute(device: &Device<Folder>) -> Result<u32, Problem> {
-    let own = minute();
-    let Some(other) = contradiction(own, device.state_root().map(|root| root.minute), device.ledger_calendar()) else {
-        return Ok(own);
-    };
+    let date = date(device);
+    let Some(other) = date.contradicted_by else { return Ok(date.minute) };
     let time = |minute: u32| kestrel_agency::spreadsheet::date(u64::from(minute) * 60);
     let why = format!(
         "this node's calendar shows {}, which does not fit {}: set the date and time right, here and on the ledger",
-        time(own),
+        time(minute()),
         time(other)
     );
     Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("date-in-doubt"))
 }
 
-/// A time that puts this node's calendar in doubt: that of a ledger in reach, or with none, a state root's that it is behind.
-/// A root may be from a time when the ledger's calendar was fast.
-fn contradiction(own: u32, root: Option<u32>, ledger: Option<u32>) -> Option<u32> {
-    if ledger.is_some_and(|ledger| ledger.abs_diff(own) > SLACK_MINUTES) {
-        return ledger;
+/// Whether a time in seconds since 1970 has passed. A calendar in doubt will do, if the time that contradicts it says the same.
+pub(super) fn has_passed(device: &Device<Folder>, time: u64) -> Result<bool, Problem> {
+    let is_past = |minute: u32| time <= u64::from(minute) * 60;
+    match date(device).contradicted_by {
+        Some(other) if is_past(other) == is_past(minute()) => Ok(is_past(other)),
+        _ => sure_minute(device).map(is_past),
     }
-    let passed = root.filter(|_| ledger.is_none()).unwrap_or(0).max(EARLIEST_MINUTE);
-    if passed.saturating_sub(own) > SLACK_MINUTES { Some(passed) } else { None }
 }
 
 /// The agency's time zone.
@@ -45,7 +45,7 @@ pub(super) fn time_zone(device: &Device<Folder>) -> TimeZone {
 
 /// The day there, as `2027-06-30`.
 pub(super) fn today(zone: TimeZone) -> String {
-    Timestamp::now().to_zoned(zone).date().to_string()
+    Timestamp::UNIX_EPOCH.checked_add(since_1970()).unwrap_or(Timestamp::MAX).to_zoned(zone).date().to_string()
 }
 
 /// A day in some time zone. Its minutes are counted from 1970, and any earlier one is 0.
@@ -68,27 +68,5 @@ impl Day {
         };
         let date = Date::strptime("%F", text).ok().filter(|date| date.year() >= 0)?;
         Some(Self { date, begins: first_minute(date)?, ends: first_minute(date.tomorrow().ok()?)? })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_calendar_is_in_doubt_behind_a_root_or_apart_from_a_ledger_in_reach() {
-        let (now, day) = (30_000_000, 24 * 60);
-        for (own, root, ledger, is_in_doubt) in [
-            (now, None, None, false),
-            (now, Some(now - 90 * day), None, false),
-            (now, Some(now + 5), Some(now + 5), false),
-            (now - day, Some(now), None, true),
-            (now - day, Some(now - 90 * day), Some(now), true),
-            (now + day, Some(now), Some(now), true),
-            (now, Some(now + 365 * day), Some(now), false),
-            (10, Some(10), Some(10), true),
-        ] {
-            assert_eq!(contradiction(own, root, ledger).is_some(), is_in_doubt, "{own} {root:?} {ledger:?}");
-        }
     }
 }

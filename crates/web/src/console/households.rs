@@ -317,10 +317,16 @@ impl Console {
     /// Whether a thief may have the key of a list's kiosk. It also brings the register up to date for reading that list.
     pub(super) async fn is_list_doubted(&self, list: &KioskList) -> Result<bool, Problem> {
         self.record_closings().await?;
-        let kiosk = list.kiosk;
-        let is_closed =
-            self.handle.with(move |device| super::is_up_to_date(device).map(|()| device.closing(&kiosk).is_some()));
-        Ok(is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now()))
+        let (kiosk, ends) = (list.kiosk, list.ends);
+        let is_doubted = self.handle.with(move |device| {
+            super::is_up_to_date(device)?;
+            match ends {
+                _ if device.closing(&kiosk).is_some() => Ok(true),
+                Some(ends) => super::days::has_passed(device, ends),
+                None => Ok(false),
+            }
+        });
+        is_doubted.await?
     }
 
     async fn require_current_register(&self) -> Result<(), Problem> {

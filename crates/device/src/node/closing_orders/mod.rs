@@ -112,6 +112,8 @@ struct Link {
     sent_at_reset: Option<u32>,
     /// On the agency's node, the accounts whose orders it has withheld on this link. None until it has sent its own orders.
     withheld: Option<BTreeSet<Address>>,
+    /// On the agency's node, the accounts whose orders it has ever given on this link.
+    given: BTreeSet<Address>,
     /// On the agency's node, the accounts whose orders are to be given or withheld once more.
     untold: BTreeSet<Address>,
     /// On the ledger, whether it has the whole list of withheld orders.

@@ -78,15 +78,17 @@ impl ClosingOrders {
                 cx.send(peer, Message::Closing(ClosingMessage::Withheld(part)));
             }
         }
+        self.links.entry(peer).or_default().given.extend(to_give.iter().map(|order| order.account));
         send_orders(lattice, cx, peer, to_give);
     }
 
-    /// Whether the ledger may carry an order out whatever this node now says. It carries out no recall while it has no link here.
+    /// Whether the ledger may carry an order out whatever this node now says. A recall is in force only on a link that it was given on.
     pub(super) fn may_be_in_force(&self, order: &ClosingInstruction) -> bool {
         if self.links.is_empty() {
             return !order.is_recall();
         }
-        self.links.values().any(|link| link.held.get(&order.account).is_some_and(|held| held.is_confirmed))
+        let mut links = self.links.values().filter(|link| !order.is_recall() || link.given.contains(&order.account));
+        links.any(|link| link.held.get(&order.account).is_some_and(|held| held.is_confirmed))
     }
 }
 
