@@ -31,6 +31,7 @@ enum Record {
     Conflict(Conflict),
     Unanswered(BlockId),
     Rejected(BlockId, RejectedBy),
+    Disputed(BlockId),
 }
 
 fn file_name(owner: &Address) -> String {
@@ -42,6 +43,7 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     let mut warnings = Warnings { conflicts: wallet.conflicts().collect(), ..Warnings::default() };
     let by = RejectedBy { checkpoint: wallet.held().last_root(), new_keys: wallet.held().network().successors().len() };
     warnings.rejected.extend(wallet.forgotten_rejections().map(|send| (send, by)));
+    warnings.disputed.extend(wallet.disputed_blocks());
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
         let trace = wallet.view().trace_as_new(send);
@@ -89,6 +91,7 @@ pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
             Record::Conflict(conflict) => _ = warnings.conflicts.insert(conflict),
             Record::Failed(send) => _ = warnings.failed.insert(send),
             Record::Unanswered(send) => _ = warnings.unanswered.insert(send),
+            Record::Disputed(id) => _ = warnings.disputed.insert(id),
             Record::Rejected(send, by) => _ = warnings.rejected.insert(send, by),
             Record::Outdated(send, number) => _ = warnings.outdated.insert(send, number),
         }
@@ -107,6 +110,7 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     let mut records = Vec::from_iter(all.conflicts.into_iter().map(Record::Conflict));
     records.extend(all.failed.into_iter().map(Record::Failed));
     records.extend(all.unanswered.into_iter().map(Record::Unanswered));
+    records.extend(all.disputed.into_iter().map(Record::Disputed));
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
     records.extend(all.rejected.into_iter().map(|(send, by)| Record::Rejected(send, by)));
     Ok(ValueFile::named(file_name(owner)).write(disk, &records)? == Written::Done)

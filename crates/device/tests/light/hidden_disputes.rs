@@ -3,6 +3,7 @@
 use kestrel_device::Message;
 use kestrel_lattice::{Block, BlockId, Body, Dispute, Verdict};
 use kestrel_sync::{Config, Timer, session};
+use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
@@ -171,6 +172,96 @@ fn another_kiosk_ends_no_dispute() {
     mesh.join(OTHER_KIOSK, LIGHT_STALL);
     mesh.throughout(Timer::ClaimedCheckpoints.period().as_secs() + 60, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
     assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
+}
+
+/// The stall has a disputed sale, and has lost the kiosk that disputed it. Each of these then happens.
+fn after_leaving_the_kiosk(first_sale: fn(&mut Mesh) -> BlockId) -> impl Iterator<Item = Mesh> {
+    let changes: [fn(&mut Mesh); 4] = [
+        |_| {},
+        |mesh| mesh.join(OTHER_KIOSK, LIGHT_STALL),
+        |mesh| mesh.cut_power(LIGHT_STALL),
+        |mesh| {
+            assert!(mesh[LIGHT_STALL].keep_all());
+            mesh.change_role(LIGHT_STALL);
+            mesh.join(OTHER_KIOSK, LIGHT_STALL);
+        },
+    ];
+    changes.into_iter().map(move |change| {
+        let mut mesh = Mesh::new(KINDS);
+        first_sale(&mut mesh);
+        mesh.cut_off(NODE);
+        mesh.cut(PAYER, LIGHT_STALL);
+        mesh.wait(70);
+        change(&mut mesh);
+        mesh.join(PAYER, LIGHT_STALL);
+        mesh.join(FRIEND, LIGHT_STALL);
+        mesh.wait(130);
+        mesh
+    })
+}
+
+/// Another customer's sale is accepted, and the payer's is not.
+#[track_caller]
+fn assert_only_payer_is_doubted(mesh: &mut Mesh) {
+    let honest = mesh.pay(FRIEND, LIGHT_STALL, 47);
+    mesh.within(10, |mesh| is_accepted(mesh, LIGHT_STALL, &honest));
+    let next = mesh.pay(PAYER, LIGHT_STALL, 48);
+    mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, &next));
+    assert_eq!(advice(mesh, LIGHT_STALL, &next), Some(Advice::Risky));
+}
+
+#[test]
+fn dispute_covers_the_payers_next_sale() {
+    for mut mesh in after_leaving_the_kiosk(disputed_sale) {
+        assert_only_payer_is_doubted(&mut mesh);
+    }
+}
+
+/// The kiosk has refused blocks of the payer's under the caps, which may be rivals. It can prove nothing to the stall.
+fn sale_that_fails_its_check(mesh: &mut Mesh) -> BlockId {
+    mesh.chain(&[NODE, LIGHT_STALL, PAYER]);
+    mesh.wait(10);
+    let payer = mesh.address(PAYER);
+    mesh[NODE].admit(|lattice| lattice.note_refusal(&payer));
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(10, |mesh| mesh.check(LIGHT_STALL, &send) == Check::Failed);
+    send
+}
+
+#[test]
+fn failed_check_covers_the_payers_next_sale() {
+    for mut mesh in after_leaving_the_kiosk(sale_that_fails_its_check) {
+        assert_only_payer_is_doubted(&mut mesh);
+    }
+}
+
+#[test]
+fn dispute_covers_money_that_the_payer_passes_through_a_friend() {
+    for mut mesh in after_leaving_the_kiosk(disputed_sale).take(3) {
+        mesh.join(PAYER, FRIEND);
+        let source = mesh.pay(PAYER, FRIEND, 100);
+        mesh.within(70, |mesh| mesh.is_claimed(FRIEND, &source));
+        let send = mesh.pay(FRIEND, LIGHT_STALL, BALANCE + 1);
+        mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+        assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
+    }
+}
+
+#[test]
+fn next_sale_of_an_honest_payer_is_accepted_once_the_kiosk_has_the_backlog() {
+    let mut mesh = payer_back_from_town(true);
+    mesh.join(PAYER, LIGHT_STALL);
+    mesh.wait(10);
+    let first = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(10, |mesh| mesh[LIGHT_STALL].is_in_dispute(&first));
+    mesh.cut(NODE, LIGHT_STALL);
+    mesh.wait(70);
+    let next = mesh.pay(PAYER, LIGHT_STALL, 48);
+    mesh.throughout(70, |mesh| !is_accepted(mesh, LIGHT_STALL, &next));
+    finish_download(&mut mesh);
+    mesh.wait(60);
+    mesh.join(NODE, LIGHT_STALL);
+    mesh.within(60, |mesh| [first, next].iter().all(|send| is_accepted(mesh, LIGHT_STALL, send)));
 }
 
 #[test]

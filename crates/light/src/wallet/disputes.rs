@@ -1,11 +1,13 @@
 //! The disputes that certified nodes have reported, of payments to the owner and of their sources.
 //!
 //! **Invariant.** Only the node that has reported a dispute can call it resolved. Another knows nothing of that backlog.
+//! Its word on a block stands for the later blocks of that account, until it speaks of one of those.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, Hash};
 
 use crate::{DisputeState, SignedConfirmation, Standing};
 
@@ -20,6 +22,11 @@ struct Word {
     number: u64,
 }
 
+/// The ids of an account's blocks, up to this one.
+pub(super) fn up_to(id: &BlockId) -> RangeInclusive<BlockId> {
+    BlockId { account: id.account, seq: 0, hash: Hash::default() }..=*id
+}
+
 impl Disputes {
     /// Takes one standing of a statement, and says whether it is news. A new dispute is noted only if it `matters`.
     pub fn hear(&mut self, standing: &Standing, matters: bool, signed: &Arc<SignedConfirmation>, number: u64) -> bool {
@@ -31,7 +38,10 @@ impl Disputes {
         let is_news = match self.0.get(&standing.id).and_then(|words| words.get(&signer)) {
             Some(known) => known.state != state,
             // No payer can check her own payment.
-            None => matters && state.is_unresolved() && standing.id.account != signer,
+            None if matters && standing.id.account != signer => {
+                state.is_unresolved() || self.last_disputed(&standing.id).contains_key(&signer)
+            }
+            None => false,
         };
         if is_news {
             self.0.entry(standing.id).or_default().insert(signer, Word { state, signed: signed.clone(), number });
@@ -42,6 +52,21 @@ impl Disputes {
     /// What the nodes that have disputed this block say of it now.
     pub fn of(&self, id: &BlockId) -> impl Iterator<Item = DisputeState> {
         self.0.get(id).into_iter().flat_map(BTreeMap::values).map(|word| word.state)
+    }
+
+    /// For each node, the last of an account's blocks up to this one that it has spoken of, if it still disputes that.
+    pub fn last_disputed(&self, id: &BlockId) -> BTreeMap<Address, BlockId> {
+        let mut disputed = BTreeMap::new();
+        for (block, words) in self.0.range(up_to(id)) {
+            for (node, word) in words {
+                if word.state.is_unresolved() {
+                    disputed.insert(*node, *block);
+                } else {
+                    disputed.remove(node);
+                }
+            }
+        }
+        disputed
     }
 
     /// The blocks that some node still disputes.

@@ -141,6 +141,30 @@ impl LightWallet {
         !self.checks.has_gateways_verdict(send) && self.with_sources(send).any(|id| self.checks.is_disputed(id))
     }
 
+    /// Whether a node's dispute or warning still stands against an earlier block of the payer's, or of a source's account.
+    /// Whatever rejects that block can reject all that follow it, and only the ledger can tell otherwise.
+    pub(super) fn inherits_doubt(&self, send: &BlockId) -> bool {
+        !self.checks.has_gateways_verdict(send)
+            && self.with_sources(send).any(|id| self.checks.is_risky(id) || self.follows_doubted_block(id))
+    }
+
+    fn follows_doubted_block(&self, id: &BlockId) -> bool {
+        self.checks.doubted_before(id).any(|earlier| !self.is_settled_past(&earlier))
+    }
+
+    /// Whether the ledger is known to have decided this sequence number of the block's account.
+    pub(super) fn is_settled_past(&self, id: &BlockId) -> bool {
+        self.payments.get(id).is_some_and(|entry| entry.judgement.is_final)
+            || self.held().covered_since(id).is_some()
+            || self.held().judge_block(id).is_final
+    }
+
+    /// The blocks whose disputes still count against the later blocks of their accounts.
+    pub fn disputed_blocks(&self) -> impl Iterator<Item = BlockId> {
+        let unresolved = self.checks.disputes.unresolved().copied();
+        unresolved.filter(|id| self.checks.is_disputed(id) && !self.is_settled_past(id))
+    }
+
     /// A payment, and those of its sources that it has asked about and that are still provisional.
     fn with_sources<'a>(&'a self, send: &'a BlockId) -> impl Iterator<Item = &'a BlockId> {
         let sources = self.source_checks.by_payment.get(send).into_iter().flatten();
@@ -168,6 +192,7 @@ impl LightWallet {
             None | Some(Check::Passed) if self.checks.is_unanswered(send) && entry.claim.is_none() => {
                 Some(Check::Unanswered)
             }
+            None | Some(Check::Passed) if self.inherits_doubt(send) => Some(Check::Unanswered),
             Some(Check::Delayed) if self.delays.since.get(send) == Some(&None) => Some(Check::Unanswered),
             check => check,
         }
@@ -222,7 +247,8 @@ impl LightWallet {
         let mut sources = self.source_checks.by_payment.get(send).into_iter().flatten();
         let awaits_source = !is_claimed && sources.any(|source| self.source_checks.awaits(source));
         // Wallet logs have hashes of this pair.
-        let bytes = postcard::to_stdvec(&(word, self.rests_on_dispute(send))).expect("plain data always serialises");
+        let rests_on_doubt = self.rests_on_dispute(send) || self.inherits_doubt(send);
+        let bytes = postcard::to_stdvec(&(word, rests_on_doubt)).expect("plain data always serialises");
         let words = self.held().network().subject(&bytes);
         if awaits_source { Basis::AwaitsSource(words) } else { Basis::Words(words) }
     }
@@ -257,15 +283,15 @@ impl LightWallet {
         }
     }
 
-    /// Begins to ask about the sources of a payment, if it counts here and the node cannot judge it. While another node
-    /// disputes some source, no word on the payment alone is enough.
+    /// Begins to ask about the sources of a payment, if it counts here and the node cannot judge it. So it does if any
+    /// node has spoken against the account of one of them, since no word on the payment alone is then enough.
     pub(super) fn ask_about_sources(&mut self, send: BlockId) {
         let counts = self.payments.get(&send).is_some_and(|it| it.judgement.moved > 0 && !it.judgement.is_final);
         if !counts || self.source_checks.by_payment.contains_key(&send) {
             return;
         }
-        let has_disputed_source = self.checks.disputes.unresolved().any(|id| self.payments.get(id).is_none());
-        if self.opinion(&send) != Some(Opinion::CannotJudge) && !has_disputed_source {
+        let cannot_judge = self.opinion(&send) == Some(Opinion::CannotJudge);
+        if !cannot_judge && !self.checks.doubts_others_than(&send.account) {
             return;
         }
         let mut search = Search::through(LightChains(self), TRACE_BUDGET);
@@ -273,6 +299,12 @@ impl LightWallet {
         let mut last_of_each = BTreeMap::from_iter(search.sources().iter().map(|source| (source.account, *source)));
         last_of_each.retain(|account, _| ![self.me, send.account].contains(account));
         let sources = Vec::from_iter(last_of_each.into_values());
+        let is_doubted = |source| {
+            self.checks.is_disputed(source) || self.checks.is_risky(source) || self.follows_doubted_block(source)
+        };
+        if !cannot_judge && !sources.iter().any(is_doubted) {
+            return;
+        }
         for source in &sources {
             self.watches.add(*source, Duration::ZERO, true);
         }

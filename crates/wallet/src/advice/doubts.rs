@@ -100,6 +100,8 @@ pub struct Warnings {
     pub failed: BTreeSet<BlockId>,
     /// Those whose check was delayed or unanswered. No other store can tell when that ends, so it stands until they are final.
     pub unanswered: BTreeSet<BlockId>,
+    /// The blocks that a certified node has disputed. No other store can tell when that ends either.
+    pub disputed: BTreeSet<BlockId>,
     /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
     pub outdated: BTreeMap<BlockId, u64>,
     /// Those that were rejected for good, and that a bounded history has since forgotten.
@@ -121,15 +123,19 @@ impl Warnings {
         self.conflicts.extend(other.conflicts);
         self.failed.extend(other.failed);
         self.unanswered.extend(other.unanswered);
+        self.disputed.extend(other.disputed);
         self.outdated.extend(other.outdated);
         self.rejected.extend(other.rejected);
     }
 
     /// What they say of a provisional payment, in a store that has all the blocks up to this checkpoint.
-    pub fn check(&self, send: &BlockId, checkpoint: u64) -> Option<Check> {
+    /// A failed check or a dispute also counts against its account's later blocks, until it `is_settled`.
+    pub fn check(&self, send: &BlockId, checkpoint: u64, is_settled: impl Fn(&BlockId) -> bool) -> Option<Check> {
+        let earlier = BlockId { account: send.account, seq: 0, hash: Hash::default() }..*send;
+        let mut doubted = self.failed.range(earlier.clone()).chain(self.disputed.range(earlier));
         if self.failed.contains(send) {
             Some(Check::Failed)
-        } else if self.unanswered.contains(send) {
+        } else if self.unanswered.contains(send) || doubted.any(|id| !is_settled(id)) {
             Some(Check::Unanswered)
         } else if self.outdated.get(send).is_some_and(|number| checkpoint < *number) {
             Some(Check::Outdated)

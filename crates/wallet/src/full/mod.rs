@@ -323,7 +323,9 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
         let is_final = self.lattice.find(send).is_some_and(|at| self.lattice.status(at).is_final);
         let is_doubted = is_delayed || funds.origin == Origin::Disputed;
-        let check = match self.account.warnings.check(send, self.lattice.last_checkpoint().0) {
+        let is_settled =
+            |id: &BlockId| self.lattice.account(&id.account).is_some_and(|it| self.lattice.anchored(it) > id.seq);
+        let check = match self.account.warnings.check(send, self.lattice.last_checkpoint().0, is_settled) {
             _ if is_final => Check::Passed,
             Some(check) => check,
             None if is_doubted && !self.lag.is_waiting() => Check::Unanswered,
