@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{Lookup, Message};
-use kestrel_lattice::{Block, BlockId, Body};
+use kestrel_lattice::{Block, BlockId, Body, Dispute};
 use kestrel_light::Message as Light;
 use kestrel_sync::{Config, Timer, session, transfer};
 use kestrel_wallet::history::Advice;
@@ -439,22 +439,59 @@ fn spent_money_that_comes_after_half_an_hour_of_a_stalled_download_is_not_accept
 }
 
 #[test]
-fn a_stalled_download_spares_other_accounts_and_everybody_once_it_is_no_longer_offered() {
-    for is_touched in [false, true] {
-        let mut mesh = village_with_stalled_download('G', |mesh| {
-            if is_touched {
-                mesh.town.pay(STRANGER, PAYER, 1);
-            }
-        });
-        if is_touched {
-            mesh.cut_off(TOWN);
-            mesh.wait(200);
-        }
-        for stall in [NODE, LIGHT_STALL] {
-            let send = mesh.pay(PAYER, stall, 49);
-            mesh.within(10, |mesh| is_accepted(mesh, stall, &send));
-        }
+fn a_stalled_download_spares_other_accounts() {
+    let mut mesh = village_with_stalled_download('G', |_| {});
+    for stall in [NODE, LIGHT_STALL] {
+        let send = mesh.pay(PAYER, stall, 49);
+        mesh.within(10, |mesh| is_accepted(mesh, stall, &send));
     }
+}
+
+/// The download has stalled for over half an hour, and the town's node has left. The node has then been restarted.
+fn village_with_abandoned_download(meanwhile: impl FnOnce(&mut Mesh)) -> (Mesh, [(usize, BlockId); 2]) {
+    let mut mesh = village_with_stalled_download('G', meanwhile);
+    mesh.cut_off(TOWN);
+    mesh.wait(200);
+    mesh.cut_power(NODE);
+    mesh.chain(&[PAYER, NODE, LIGHT_STALL]);
+    mesh.wait(2 * Timer::ClaimedCheckpoints.period().as_secs());
+    let sends = [NODE, LIGHT_STALL].map(|stall| (stall, mesh.pay(PAYER, stall, 49)));
+    mesh.throughout(70, |mesh| !sends.iter().any(|(stall, send)| is_accepted(mesh, *stall, send)));
+    assert_eq!(sends.map(|(stall, send)| advice(&mut mesh, stall, &send)), [Some(Advice::Risky); 2]);
+    (mesh, sends)
+}
+
+#[test]
+fn spent_money_is_not_accepted_once_its_backlog_is_no_longer_offered() {
+    village_with_abandoned_download(spend_all);
+}
+
+#[test]
+fn an_honest_payer_whom_an_abandoned_backlog_touches_is_accepted_once_it_has_come() {
+    let (mut mesh, sends) = village_with_abandoned_download(|mesh| {
+        mesh.join(PAYER, TOWN);
+        mesh.cut(PAYER, NODE);
+        let earlier = mesh.pay(PAYER, TOWN, 1);
+        mesh.within(30, |mesh| mesh.is_applied(TOWN, &earlier));
+        mesh.cut_off(PAYER);
+    });
+    finish_download(&mut mesh);
+    mesh.within(150, |mesh| sends.iter().all(|(stall, send)| is_accepted(mesh, *stall, send)));
+}
+
+#[test]
+fn a_backlog_is_heeded_though_an_earlier_one_has_used_up_the_wait() {
+    let mut mesh = village_with_unanchored_backlog();
+    let lie = Dispute { seq: 1, has_rival: true, checkpoint: u64::MAX };
+    let account = mesh[NODE].lattice().account(&mesh.address(TOWN)).unwrap();
+    mesh[NODE].admit(|lattice| lattice.note_dispute(account, lie));
+    mesh.wait(Timer::ClaimedCheckpoints.period().as_secs() + 5);
+    begin_download(&mut mesh);
+    mesh.cut_off(TOWN);
+    mesh.wait(200);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(70, |mesh| !is_accepted(mesh, NODE, &send));
+    assert!(mesh.is_applied(NODE, &send));
 }
 
 #[test]

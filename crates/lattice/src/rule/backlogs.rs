@@ -11,6 +11,9 @@ use crate::{Acct, Address, BlockStore, Hash, Ref};
 /// So many heads are looked up at a time, so that the end of a merge holds up no payment.
 const HEADS_A_REVIEW: usize = 25_000;
 
+/// The end of a range of blocks that has all later ones.
+pub(super) const ENDLESS: Ref = Ref(u32::MAX);
+
 /// Keys the fingerprints of one backlog's heads. Only the two ends know it, so a cheat cannot prepare a rival that matches.
 pub type HeadKey = [u8; 16];
 
@@ -59,7 +62,7 @@ pub(super) struct Backlog {
     pub is_untouched: Vec<bool>,
     /// While the node waits for it: the first block that may have a rival in it.
     pub open_from: Option<Ref>,
-    /// Once a wait has run out: the first block that was in dispute, and the first after those.
+    /// Once a wait has run out: the first block that is in dispute, and the first after those.
     pub overdue: Option<(Ref, Ref)>,
     names: Names,
 }
@@ -212,6 +215,12 @@ impl Backlog {
         self.add_overdue(earlier.overdue);
     }
 
+    /// The node no longer expects it soon. That ends no doubt.
+    pub fn stop_waiting(&mut self) {
+        let waited_from = self.open_from.take();
+        self.add_overdue(waited_from.map(|first| (first, ENDLESS)));
+    }
+
     pub fn add_overdue(&mut self, blocks: Option<(Ref, Ref)>) {
         let both = self.overdue.into_iter().chain(blocks);
         self.overdue = both.reduce(|one, two| (one.0.min(two.0), one.1.max(two.1)));
@@ -292,7 +301,7 @@ impl Backlog {
                 self.overdue = Some((disputed, end));
                 false
             }
-            None => self.open_from.is_none() && end.0 <= lattice.len(),
+            None => self.open_from.is_none(),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::Lattice;
-use super::backlogs::{Backlog, Comparison, CountedBacklog, HeadKey, NamedHeads};
+use super::backlogs::{Backlog, Comparison, CountedBacklog, ENDLESS, HeadKey, NamedHeads};
 use crate::{Acct, Address, BlockId, BlockStore, Ref, Verdict};
 
 /// So many peers' backlogs are told apart.
@@ -112,7 +112,8 @@ impl<S: BlockStore> Lattice<S> {
         for backlog in &mut disputes.backlogs {
             backlog.is_untouched.truncate(accounts as usize);
             backlog.open_from = backlog.open_from.map(|first| len.min(first));
-            backlog.overdue = backlog.overdue.map(|(first, end)| (len.min(first), len.min(end)));
+            backlog.overdue =
+                backlog.overdue.map(|(first, end)| (len.min(first), if end == ENDLESS { end } else { len.min(end) }));
         }
         self.disputes = disputes;
         self.revise_disputes();
@@ -207,9 +208,15 @@ impl<S: BlockStore> Lattice<S> {
         self.revise_disputes();
     }
 
-    /// Drops the backlogs whose time has run out, and whose disputed blocks have all become final.
+    /// The node is level with the ledger, which decides rivals from now on. So a backlog whose time has run out reaches no
+    /// later block, and is dropped once those that it has disputed are final.
     pub fn drop_moot_backlogs(&mut self) {
-        if !self.take_backlogs(Backlog::is_moot).is_empty() {
+        let (len, mut has_ended) = (Ref(self.len()), false);
+        for (_, end) in self.disputes.backlogs.iter_mut().filter_map(|backlog| backlog.overdue.as_mut()) {
+            has_ended |= *end > len;
+            *end = len.min(*end);
+        }
+        if !self.take_backlogs(Backlog::is_moot).is_empty() || has_ended {
             self.revise_disputes();
         }
     }
@@ -235,7 +242,8 @@ impl<S: BlockStore> Lattice<S> {
         self.disputes.backlogs.iter().any(|backlog| backlog.open_from.is_some())
     }
 
-    /// The disputes have had their time, and may have been lies. The blocks that are in dispute stay so, and no later one will be.
+    /// The disputes have had their time. The blocks that are in dispute stay so. A backlog goes on to reach later ones, since
+    /// its holder has described it here. A list of rivals reaches no more, since anybody in the valley may have made it up.
     pub fn close_disputes(&mut self) {
         let end = Ref(self.len());
         let Disputes { open, overdue, backlogs, .. } = &mut self.disputes;
@@ -247,32 +255,15 @@ impl<S: BlockStore> Lattice<S> {
             }
             overdue.insert((account, dispute), end);
         }
-        for backlog in backlogs {
-            let waited_from = backlog.open_from.take();
-            backlog.add_overdue(waited_from.map(|first| (first, end)));
-        }
+        backlogs.iter_mut().for_each(Backlog::stop_waiting);
         self.revise_disputes();
     }
 
-    /// While a backlog that has had its time is still on offer, it also reaches the new blocks of the accounts that it touches.
-    pub fn set_backlog_on_offer(&mut self, is_on_offer: bool) {
-        let len = Ref(self.len());
-        let mut has_changed = false;
-        for (_, end) in self.disputes.backlogs.iter_mut().filter_map(|backlog| backlog.overdue.as_mut()) {
-            let new_end = if is_on_offer { Ref(u32::MAX) } else { len.min(*end) };
-            has_changed |= *end != new_end;
-            *end = new_end;
-        }
-        if has_changed {
-            self.disputes.additions += 1;
-            self.revise_disputes();
-        }
-    }
-
-    /// Drops what peers have said since [`Lattice::close_disputes`], so that a liar cannot stop trade by repeating it.
+    /// Drops the rivals that peers have listed since [`Lattice::close_disputes`], so that a liar cannot stop a valley's trade by
+    /// repeating a list. A backlog that has been described since gets no wait.
     pub fn ignore_new_disputes(&mut self) {
         self.disputes.open.clear();
-        self.disputes.backlogs.iter_mut().for_each(|backlog| backlog.open_from = None);
+        self.disputes.backlogs.iter_mut().for_each(Backlog::stop_waiting);
         self.revise_disputes();
     }
 

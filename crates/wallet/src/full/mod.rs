@@ -122,7 +122,7 @@ impl<'a, S: BlockStore> FullView<'a, S> {
                 self.lag.delays_check(self.lattice, at) || self.trace(send).funds.origin == Origin::Disputed
             }
             // The lattice cannot tell which accounts its money comes from.
-            _ => self.lag.is_waiting() && !is_claimed,
+            _ => !is_claimed && (self.lag.is_waiting() || self.lattice.is_block_in_dispute(send)),
         };
         if is_doubted {
             Some(if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered })

@@ -7,8 +7,8 @@
 //! A signed state root proves that checkpoints are missing, but a walker may have brought it, so alone it stops no trade.
 //! That somebody can supply them is hearsay, which gets a bounded wait. Only catching up renews that. But a real backlog can take
 //! hours, so the time in which a download goes at a useful rate is given back. When a wait ends without the blocks, the payments
-//! that it held up stay in doubt. So do later ones from the accounts that the backlog touches, while a signed root is ahead and
-//! a neighbour still offers its blocks.
+//! that it held up stay in doubt. So do later ones from the accounts that the backlog touches, until their heads come or the node
+//! is level with the ledger.
 
 use std::time::Duration;
 
@@ -188,7 +188,6 @@ impl<D: Disk> Full<D> {
         if has_disputes && !awaits_disputes {
             if watch.lag.awaits_disputes { self.lattice.close_disputes() } else { self.lattice.ignore_new_disputes() }
         }
-        self.lattice.set_backlog_on_offer(is_overdue && (is_merging || is_offered));
         let awaits_download = watch.download.poll(clock, is_downloading, Timer::ClaimedCheckpoints);
         let awaits_hearsay = watch.hearsay.poll(clock, has_hearsay, Timer::Hearsay);
         let mut waits_from = None;
