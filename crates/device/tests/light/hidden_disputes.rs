@@ -36,8 +36,8 @@ fn give_town_backlog(mesh: &mut Mesh, blocks: usize) {
     mesh.publish_to(TOWN);
 }
 
-/// The kiosk learns what the town's node has, and the link breaks before any of that has come.
-fn meet_town_briefly(mesh: &mut Mesh) {
+/// The town's node reconciles, and sends no block.
+fn hold_up_town(mesh: &mut Mesh) {
     mesh.meddle(|from, _, message| match message {
         Message::Session(session::Message::Frame(_, session::Frame::Answer { .. }))
         | Message::Session(session::Message::Transfer(_) | session::Message::Forks(_))
@@ -49,6 +49,11 @@ fn meet_town_briefly(mesh: &mut Mesh) {
         }
         _ => vec![message],
     });
+}
+
+/// The kiosk learns what the town's node has, and the link breaks before any of that has come.
+fn meet_town_briefly(mesh: &mut Mesh) {
+    hold_up_town(mesh);
     let held = mesh[NODE].lattice().len();
     mesh.join(TOWN, NODE);
     mesh.wait(10);
@@ -290,7 +295,6 @@ fn kiosk_resolves_its_dispute_after_a_plain_restart() {
 }
 
 #[test]
-#[should_panic(expected = "it stopped being so")]
 fn small_backlog_puts_only_its_accounts_in_dispute() {
     for blocks in [0, Config::DEFAULT.large_blocks / 2] {
         for stall in [NODE, LIGHT_STALL] {
@@ -301,13 +305,73 @@ fn small_backlog_puts_only_its_accounts_in_dispute() {
             let honest = mesh.pay(FRIEND, stall, 49);
             mesh.within(3, |mesh| is_accepted(mesh, stall, &honest));
             let send = mesh.pay(PAYER, stall, 49);
-            assert_waits(&mut mesh, stall, &send);
+            mesh.throughout(90, |mesh| !is_accepted(mesh, stall, &send));
+            assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Risky));
         }
     }
 }
 
+/// The town's node has one block that the kiosk lacks, of the payer's account. Its answer is held up, and the link stays.
+fn sale_while_a_small_backlog_is_on_its_way(is_honest: bool, stall: usize) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(KINDS);
+    mesh.chain(&[FRIEND, NODE, LIGHT_STALL, PAYER, NODE]);
+    mesh.wait(10);
+    if !is_honest {
+        mesh.town.pay(PAYER, STRANGER, BALANCE);
+    }
+    give_town_backlog(&mut mesh, 1);
+    hold_up_town(&mut mesh);
+    mesh.join(TOWN, NODE);
+    mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
+    let other = mesh.pay(FRIEND, stall, 48);
+    mesh.within(3, |mesh| is_accepted(mesh, stall, &other));
+    let send = mesh.pay(PAYER, stall, 49);
+    (mesh, send)
+}
+
 #[test]
-#[should_panic(expected = "is_in_dispute(&send)")]
+fn small_backlog_on_its_way_makes_only_its_accounts_wait_and_disputes_nothing() {
+    for stall in [NODE, LIGHT_STALL] {
+        let (mut mesh, send) = sale_while_a_small_backlog_is_on_its_way(true, stall);
+        mesh.within(3, |mesh| is_accepted(mesh, stall, &send));
+
+        let (mut mesh, send) = sale_while_a_small_backlog_is_on_its_way(false, stall);
+        mesh.throughout(20, |mesh| !is_accepted(mesh, stall, &send) && !mesh[stall].is_in_dispute(&send));
+        assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Wait));
+        mesh.throughout(200, |mesh| !is_accepted(mesh, stall, &send));
+        assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Risky));
+    }
+}
+
+#[test]
+fn restart_does_not_forget_a_small_backlog_that_was_on_its_way() {
+    let (mut mesh, send) = sale_while_a_small_backlog_is_on_its_way(false, NODE);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.cut_power(NODE);
+    mesh.join(PAYER, NODE);
+    mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &send));
+    assert!(mesh.is_applied(NODE, &send));
+}
+
+/// The town's node has her earlier payment. She brings that block herself, so nothing of hers is missing.
+#[test]
+fn small_backlog_that_is_left_behind_spares_a_payer_who_brings_her_own_blocks() {
+    for stall in [NODE, LIGHT_STALL] {
+        let mut mesh = Mesh::new(KINDS);
+        mesh.join(PAYER, TOWN);
+        mesh.wait(10);
+        let earlier = mesh.pay(PAYER, TOWN, 1);
+        mesh.within(30, |mesh| mesh.is_claimed(TOWN, &earlier));
+        mesh.cut_off(PAYER);
+        meet_town_briefly(&mut mesh);
+        mesh.chain(&[NODE, LIGHT_STALL, PAYER, NODE]);
+        let send = mesh.pay(PAYER, stall, 49);
+        mesh.within(10, |mesh| is_accepted(mesh, stall, &send));
+        assert!(mesh[NODE].lattice().dispute_revision().is_some());
+    }
+}
+
+#[test]
 fn rival_in_a_small_backlog_disputes_an_earlier_sale() {
     let mut mesh = Mesh::new(KINDS);
     mesh.join(PAYER, NODE);
@@ -322,7 +386,6 @@ fn rival_in_a_small_backlog_disputes_an_earlier_sale() {
 }
 
 #[test]
-#[should_panic(expected = "is_in_dispute(&send)")]
 fn forced_send_in_a_small_backlog_is_disputed() {
     let mut mesh = Mesh::new("LFFF");
     let stranger = 5;

@@ -1,7 +1,9 @@
-//! A peer's large backlog, and which of its accounts this node still lacks blocks of.
+//! A peer's backlog, and which of its accounts this node still lacks blocks of.
 //!
 //! A reconciliation shows which accounts the backlog touches. The peer then names each one's head. An account stays in dispute
 //! until that head is held, whoever brings it. See `journal/named-heads.md`.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,9 @@ pub(super) struct Backlog {
     /// Once a wait has run out: the first block that is in dispute, and the first after those.
     pub overdue: Option<(Ref, Ref)>,
     names: Names,
+    /// Since when a small one has been on its way, unless it has been left behind. A restart leaves each behind.
+    #[serde(skip)]
+    pub arriving_since: Option<Duration>,
 }
 
 /// Whose later word may take the place of what is known of a backlog.
@@ -131,6 +136,7 @@ impl CountedBacklog {
             open_from: if end.is_none() { Some(Ref(self.mark)) } else { None },
             overdue: end.map(|end| (Ref(self.mark), end)),
             names: Names::default(),
+            arriving_since: None,
         }
     }
 }
@@ -144,14 +150,23 @@ impl Comparison {
 impl Backlog {
     const ALL_NAMED: u64 = 1 << u32::BITS;
 
-    pub fn new(comparison: Comparison) -> Self {
+    pub fn new(comparison: &Comparison) -> Self {
         Self {
             holder: Holder::Peer(comparison.peer, comparison.peer_blocks),
-            is_untouched: comparison.is_untouched,
+            is_untouched: comparison.is_untouched.clone(),
             open_from: Some(Ref(comparison.mark)),
             overdue: None,
             names: Names { key: comparison.key, merging_from: Some(Ref(comparison.mark)), ..Names::default() },
+            arriving_since: None,
         }
+    }
+
+    /// A small one comes at once or not at all, so it gets none of the time that the node has for waiting.
+    pub fn small(comparison: &Comparison, now: Duration) -> Self {
+        let mut backlog = Self { arriving_since: Some(now), ..Self::new(comparison) };
+        backlog.names.merging_from = None;
+        backlog.stop_waiting();
+        backlog
     }
 
     pub fn peer(&self) -> Option<(Address, u32)> {
@@ -213,6 +228,7 @@ impl Backlog {
     pub fn take_over_from(&mut self, earlier: &Self) {
         self.open_from = self.open_from.into_iter().chain(earlier.open_from).min();
         self.add_overdue(earlier.overdue);
+        self.arriving_since = self.arriving_since.min(earlier.arriving_since);
     }
 
     /// The node no longer expects it soon. That ends no doubt.
@@ -269,6 +285,7 @@ impl Backlog {
     /// Notes whether a bundle is arriving. Says whether that may end some account's dispute.
     pub fn follow_merge(&mut self, is_merging: bool, next: Ref) -> bool {
         let was_merging = self.is_merging();
+        let is_merging = is_merging && self.open_from.is_some();
         self.names.merging_from = if is_merging { self.names.merging_from.or(Some(next)) } else { None };
         was_merging && !is_merging
     }
