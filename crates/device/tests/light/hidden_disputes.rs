@@ -3,7 +3,6 @@
 use kestrel_device::Message;
 use kestrel_lattice::{Block, BlockId, Body, Dispute, Verdict};
 use kestrel_sync::{Config, Timer, session};
-use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
@@ -179,8 +178,8 @@ fn another_kiosk_ends_no_dispute() {
     assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
 }
 
-/// The stall has a disputed sale, and has lost the kiosk that disputed it. Each of these then happens.
-fn after_leaving_the_kiosk(first_sale: fn(&mut Mesh) -> BlockId) -> impl Iterator<Item = Mesh> {
+/// The kiosk has spoken against the payer's first sale, and the stall has then lost the kiosk. Each of these then happens.
+fn after_leaving_the_kiosk(warn_kiosk: fn(&mut Mesh)) -> impl Iterator<Item = Mesh> {
     let changes: [fn(&mut Mesh); 4] = [
         |_| {},
         |mesh| mesh.join(OTHER_KIOSK, LIGHT_STALL),
@@ -193,9 +192,13 @@ fn after_leaving_the_kiosk(first_sale: fn(&mut Mesh) -> BlockId) -> impl Iterato
     ];
     changes.into_iter().map(move |change| {
         let mut mesh = Mesh::new(KINDS);
-        first_sale(&mut mesh);
+        warn_kiosk(&mut mesh);
+        mesh.chain(&[LIGHT_STALL, NODE, PAYER]);
+        mesh.wait(10);
+        let first = mesh.pay(PAYER, LIGHT_STALL, 49);
+        mesh.within(20, |mesh| mesh.is_applied(LIGHT_STALL, &first));
+        mesh.throughout(10, |mesh| !is_accepted(mesh, LIGHT_STALL, &first));
         mesh.cut_off(NODE);
-        mesh.cut(PAYER, LIGHT_STALL);
         mesh.wait(70);
         change(&mut mesh);
         mesh.join(PAYER, LIGHT_STALL);
@@ -203,6 +206,12 @@ fn after_leaving_the_kiosk(first_sale: fn(&mut Mesh) -> BlockId) -> impl Iterato
         mesh.wait(130);
         mesh
     })
+}
+
+fn hear_of_payers_spending(mesh: &mut Mesh) {
+    mesh.town.pay(PAYER, STRANGER, BALANCE);
+    give_town_backlog(mesh, 0);
+    meet_town_briefly(mesh);
 }
 
 /// Another customer's sale is accepted, and the payer's is not.
@@ -217,32 +226,27 @@ fn assert_only_payer_is_doubted(mesh: &mut Mesh) {
 
 #[test]
 fn dispute_covers_the_payers_next_sale() {
-    for mut mesh in after_leaving_the_kiosk(disputed_sale) {
+    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending) {
         assert_only_payer_is_doubted(&mut mesh);
     }
 }
 
 /// The kiosk has refused blocks of the payer's under the caps, which may be rivals. It can prove nothing to the stall.
-fn sale_that_fails_its_check(mesh: &mut Mesh) -> BlockId {
-    mesh.chain(&[NODE, LIGHT_STALL, PAYER]);
-    mesh.wait(10);
+fn refuse_payers_blocks(mesh: &mut Mesh) {
     let payer = mesh.address(PAYER);
     mesh[NODE].admit(|lattice| lattice.note_refusal(&payer));
-    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
-    mesh.within(10, |mesh| mesh.check(LIGHT_STALL, &send) == Check::Failed);
-    send
 }
 
 #[test]
 fn failed_check_covers_the_payers_next_sale() {
-    for mut mesh in after_leaving_the_kiosk(sale_that_fails_its_check) {
+    for mut mesh in after_leaving_the_kiosk(refuse_payers_blocks) {
         assert_only_payer_is_doubted(&mut mesh);
     }
 }
 
 #[test]
 fn dispute_covers_money_that_the_payer_passes_through_a_friend() {
-    for mut mesh in after_leaving_the_kiosk(disputed_sale).take(3) {
+    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending).take(3) {
         mesh.join(PAYER, FRIEND);
         let source = mesh.pay(PAYER, FRIEND, 100);
         mesh.within(70, |mesh| mesh.is_claimed(FRIEND, &source));
@@ -339,7 +343,7 @@ fn small_backlog_on_its_way_makes_only_its_accounts_wait_and_disputes_nothing() 
         mesh.throughout(20, |mesh| !is_accepted(mesh, stall, &send) && !mesh[stall].is_in_dispute(&send));
         assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Wait));
         mesh.throughout(200, |mesh| !is_accepted(mesh, stall, &send));
-        assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Risky));
+        assert!(mesh[NODE].is_in_dispute(&send));
     }
 }
 

@@ -66,6 +66,7 @@ mod shortcuts;
 mod slow_answers;
 mod stamped_heads;
 mod stand_in_attacks;
+mod stand_in_disputes;
 mod standings;
 mod starting_village;
 mod stopping_trade;

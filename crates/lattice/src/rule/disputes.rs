@@ -344,6 +344,14 @@ impl<S: BlockStore> Lattice<S> {
         self.may_be_rejected(&id.account, self.account(&id.account), id.seq, None)
     }
 
+    /// The peers that have offered blocks of this account which have not come. If none has, all that have offered any.
+    pub fn holders_of_backlog(&self, address: &Address) -> Vec<Address> {
+        let (account, backlogs) = (self.account(address), &self.disputes.backlogs);
+        let (touching, others): (Vec<_>, Vec<_>) = backlogs.iter().partition(|it| it.awaits(self, address, account));
+        let backlogs = if touching.is_empty() { others } else { touching };
+        backlogs.into_iter().filter_map(|backlog| Some(backlog.peer()?.0)).collect()
+    }
+
     /// `at` is the block's number here. With none, it does not matter when the block came.
     fn may_be_rejected(&self, address: &Address, account: Option<Acct>, seq: u32, at: Option<Ref>) -> bool {
         let Disputes { open, overdue, backlogs, .. } = &self.disputes;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockId, Hash};
+use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_proof::Conflict;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,22 @@ impl Doubts {
 
     pub fn is_maybe_claimed(&self, send: &BlockId) -> bool {
         self.held.get(send).is_some_and(|doubt| doubt.check == Check::MaybeClaimed)
+    }
+}
+
+/// What a stand-in's own node has against payments, since a backlog that it awaits may have spent their money.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct BacklogDoubts {
+    /// Each payment's check, unless a certified node has judged it.
+    pub checks: BTreeMap<BlockId, Check>,
+    /// The payments that are in dispute, each with the peers that have offered the missing blocks.
+    pub disputed: BTreeMap<BlockId, Vec<Address>>,
+}
+
+impl BacklogDoubts {
+    /// Whether a node that is cut off has passed a payment, and may lack the blocks for which that is in dispute.
+    pub fn outweigh(&self, send: &BlockId, node: &Address) -> bool {
+        self.disputed.get(send).is_some_and(|holders| !holders.contains(node))
     }
 }
 

@@ -7,7 +7,7 @@ mod doubts;
 mod waits;
 
 pub(crate) use doubts::Doubts;
-pub use doubts::{Basis, Doubt, RejectedBy, Warnings};
+pub use doubts::{BacklogDoubts, Basis, Doubt, RejectedBy, Warnings};
 use kestrel_lattice::Verdict;
 pub(crate) use waits::Waits;
 pub use waits::{FinalityWait, Nearby, Reach};

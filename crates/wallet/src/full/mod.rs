@@ -19,7 +19,7 @@ use kestrel_proof::{Flag, Flags, FullProver, Judgement, Prover, Standings};
 use kestrel_sync::cap;
 pub use lag::Lag;
 
-use crate::advice::Warnings;
+use crate::advice::{BacklogDoubts, Warnings};
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Liabilities, Listing, Loss, Payment, Repayment, Trace, View};
 
@@ -115,21 +115,23 @@ impl<'a, S: BlockStore> FullView<'a, S> {
         Self { search: self.account.search(self.lattice, standings), ..self }
     }
 
-    /// The check of a stand-in's provisional payment, if a backlog may have spent its money.
-    pub fn backlog_check(&self, send: &BlockId, is_claimed: bool) -> Option<Check> {
-        let is_doubted = match self.lattice.find(send) {
+    /// Adds what a backlog means for a provisional payment to a stand-in.
+    pub fn add_backlog_doubt(&self, doubts: &mut BacklogDoubts, send: &BlockId, is_claimed: bool) {
+        let (is_delayed, is_disputed) = match self.lattice.find(send) {
             Some(at) if self.lattice.status(at).verdict != Verdict::Waiting => {
-                self.lag.delays_check(self.lattice, at) || self.trace(send).funds.origin == Origin::Disputed
+                (self.lag.delays_check(self.lattice, at), self.trace(send).funds.origin == Origin::Disputed)
             }
+            _ if is_claimed => (false, false),
             // The lattice cannot tell which accounts its money comes from.
-            _ => !is_claimed && (self.lag.is_waiting() || self.lattice.is_block_in_dispute(send)),
+            _ => (self.lag.is_waiting(), self.lattice.is_block_in_dispute(send)),
         };
-        if is_doubted {
-            Some(if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered })
+        if is_disputed {
+            doubts.disputed.insert(*send, self.lattice.holders_of_backlog(&send.account));
+        }
+        if is_delayed || is_disputed {
+            doubts.checks.insert(*send, if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered });
         } else if !is_claimed && (self.lag.waits_from.is_some() || self.awaits_small_backlog(send)) {
-            Some(Check::Pending)
-        } else {
-            None
+            doubts.checks.insert(*send, Check::Pending);
         }
     }
 

@@ -224,6 +224,7 @@ impl<D: Disk> Full<D> {
             owners.warnings = crate::node::warnings::read(disk, &identity.address());
             if stand_in::keeps_light_log(disk, &identity.address(), other_role.awaits_backlog)? {
                 other_role.warnings.unanswered.clear();
+                other_role.warnings.disputed.clear();
             }
             owners.warnings.extend(std::mem::take(&mut other_role.warnings));
             lattice.update();

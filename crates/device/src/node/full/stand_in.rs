@@ -20,7 +20,7 @@ use kestrel_proof::{
 };
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
-use kestrel_wallet::advice::Warnings;
+use kestrel_wallet::advice::{BacklogDoubts, Warnings};
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
@@ -300,20 +300,20 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// One that serves has the lattice's doubts of a backlog, unless a certified node answers.
+    /// One that serves has the lattice's doubts of a backlog, unless a certified node that knows better answers.
     pub(crate) fn share_lag(&mut self) {
         let (Some(stand_in), Some(account), lattice) = (self.serving_stand_in(), &self.account, &self.lattice) else {
             return;
         };
-        let (lag, mut checks) = (self.lag(), BTreeMap::new());
+        let (lag, mut doubts) = (self.lag(), BacklogDoubts::default());
         if lag.may_delay_checks() || lattice.dispute_revision().is_some() {
             let view = account.view(lattice, true).with_lag(lag);
             for (send, entry) in stand_in.wallet.open_entries().filter(|(_, entry)| !entry.judgement.is_final) {
-                checks.extend(view.backlog_check(send, entry.claim.is_some()).map(|check| (*send, check)));
+                view.add_backlog_doubt(&mut doubts, send, entry.claim.is_some());
             }
         }
         if let Some(stand_in) = self.serving_stand_in_mut() {
-            stand_in.wallet.set_backlog_checks(checks);
+            stand_in.wallet.set_backlog_doubts(doubts);
         }
     }
 
@@ -670,7 +670,7 @@ impl<D: Disk> Node<D> {
             return Ok(false);
         };
         // The lattice has its own doubts, and can tell when they end.
-        stand_in.light.wallet.set_backlog_checks(BTreeMap::new());
+        stand_in.light.wallet.set_backlog_doubts(BacklogDoubts::default());
         let mut known = warnings::of_wallet(&stand_in.light.wallet);
         known.conflicts.retain(|conflict| !conflicts::is_shown(lattice, conflict));
         known.rejected.retain(|send, _| lattice.find(send).is_none());
