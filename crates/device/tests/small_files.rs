@@ -262,6 +262,53 @@ fn lost_news_makes_sales_risky_until_the_owner_overrules_or_the_ledger_is_back()
     }
 }
 
+#[test]
+fn overrule_of_lost_news_leaves_the_sales_before_the_restart_in_doubt() {
+    for kinds in ["LGll", "LGFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(PAYER, STALL);
+        let earlier = mesh.pay(PAYER, STALL, 400);
+        mesh.within(70, |mesh| advice(mesh, STALL, &earlier) == Some(Advice::Accept));
+        lose_news(&mut mesh, STALL);
+        mesh.join(PAYER, STALL);
+        mesh.wait(70);
+        let later = mesh.pay(PAYER, STALL, 500);
+        mesh.wait(70);
+        assert!(mesh[STALL].overrule_wait().unwrap());
+        for _ in 0..2 {
+            let both = [earlier, later].map(|send| advice(&mut mesh, STALL, &send));
+            assert_eq!(both, [Some(Advice::Risky), Some(Advice::Accept)], "{kinds}");
+            mesh.cut_power(STALL);
+            mesh.join(PAYER, STALL);
+            mesh.wait(70);
+        }
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        mesh.within(200, |mesh| advice(mesh, STALL, &earlier) == Some(Advice::Accept));
+    }
+}
+
+/// News comes while its disk is full, and it is restarted with room.
+fn lose_news(mesh: &mut Mesh, device: usize) {
+    mesh.disk(device).set_room(Some(0));
+    let notice = crate::notice::signed(mesh, 1, None);
+    assert!(mesh[device].take_notice(notice));
+    mesh.wait(1);
+    mesh.disk(device).set_room(None);
+    mesh.cut_power(device);
+}
+
+#[test]
+fn kiosk_that_has_lost_news_passes_no_sale_until_its_owner_overrules() {
+    let mut mesh = Mesh::new("LGll");
+    lose_news(&mut mesh, GATEWAY);
+    mesh.chain(&[GATEWAY, STALL, PAYER]);
+    mesh.wait(130);
+    let send = mesh.pay(PAYER, STALL, 500);
+    mesh.throughout(70, |mesh| advice(mesh, STALL, &send) != Some(Advice::Accept));
+    assert!(mesh[GATEWAY].overrule_wait().unwrap());
+    mesh.within(10, |mesh| advice(mesh, STALL, &send) == Some(Advice::Accept));
+}
+
 /// Gives a call more and more room until it succeeds. `is_kept` says whether the disk has what the call does.
 fn refuse_each_write(
     mesh: &mut Mesh,

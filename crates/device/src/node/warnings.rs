@@ -18,6 +18,8 @@ use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, LogEntry, View};
 use serde::{Deserialize, Serialize};
 
+use crate::{Context, Node};
+
 /// Up to this format the file was a list, and one that was cut short could not be told from a whole one.
 const LAST_LIST_FORMAT: u32 = 11;
 
@@ -114,4 +116,21 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
     records.extend(all.rejected.into_iter().map(|(send, by)| Record::Rejected(send, by)));
     Ok(ValueFile::named(file_name(owner)).write(disk, &records)? == Written::Done)
+}
+
+impl<D: Disk> Node<D> {
+    /// Has each of its stores heed these, now and after a restart. False if the disk has no room, so that they last only for this run.
+    pub(crate) fn add_warnings(&mut self, cx: &mut Context<D>, warnings: Warnings) -> bool {
+        if warnings == Warnings::default() {
+            return true;
+        }
+        let saved = save(&mut cx.disk, &cx.identity.address(), &warnings);
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.heed(&warnings);
+        }
+        if let Some(full) = self.role.full_mut() {
+            full.heed(warnings);
+        }
+        cx.note_written(saved.map(|is_saved| if is_saved { Written::Done } else { Written::NoRoom }))
+    }
 }

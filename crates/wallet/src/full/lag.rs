@@ -15,6 +15,8 @@ pub struct Lag {
     unresolved: Option<(Ref, Ref)>,
     /// Whether it still waits for the blocks that would decide its disputes.
     pub awaits_disputes: bool,
+    /// Whether its last run ended on a full disk, and may have known of a rival that this one lacks.
+    pub has_lost_warnings: bool,
     /// Whether the ledger is out of reach, or was in the last minute.
     is_cut_off: bool,
     /// How often that has changed.

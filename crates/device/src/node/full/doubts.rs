@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
 use kestrel_store::{Disk, File, Stored, ValueFile};
 use kestrel_sync::Timer;
+use kestrel_wallet::advice::Warnings;
 use kestrel_wallet::full::Lag;
 
 use super::Full;
@@ -79,6 +80,18 @@ impl<D: Disk> Node<D> {
 }
 
 impl<D: Disk> Full<D> {
+    /// How many anchored waivers and rulings name a lost send of the owner's.
+    pub(crate) fn declarations_about_owner(&self) -> usize {
+        self.account.as_ref().map_or(0, |owner| self.lattice.declaration_count(owner.account()) as usize)
+    }
+
+    /// They count beside what the lattice shows.
+    pub(crate) fn heed(&mut self, warnings: Warnings) {
+        if let Some(account) = &mut self.account {
+            account.warnings.extend(warnings);
+        }
+    }
+
     /// The owner goes on without the lost disputes. All blocks must be durable by now.
     pub(crate) fn overrule_lost_disputes(&mut self, cx: &mut Context<D>) -> io::Result<()> {
         if !self.lag().doubts_every_block() {

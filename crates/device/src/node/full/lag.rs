@@ -127,6 +127,11 @@ impl<D: Disk> Full<D> {
         self.lag_watch.lag
     }
 
+    /// See [`Lag::has_lost_warnings`].
+    pub(crate) fn set_lost_warnings(&mut self, has_lost_warnings: bool) {
+        self.lag_watch.lag.has_lost_warnings = has_lost_warnings;
+    }
+
     /// The payments that it holds stay in doubt, and later ones are judged as usual.
     pub(super) fn stop_doubting_later_blocks(&mut self) {
         self.lag_watch.lag.end_doubt_at(Ref(self.lattice.len()));

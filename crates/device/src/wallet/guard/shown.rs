@@ -67,11 +67,13 @@ fn key_rotation(network: &Network) -> Option<u64> {
     Some(network.handover()?.handover.as_ref()?.serial)
 }
 
-/// Stands for the waivers that a light wallet has had in statements. No leaf shows them, and the wallet may hold no root of their time.
+/// Stands for the waivers of her debts that the owner has been shown. No overrule ends the wait for those. No leaf shows them,
+/// and a light wallet may hold no root of their time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Waivers {
     /// The state root of the node that told of the last one.
     pub stated_at: Finality,
+    /// A lattice counts the rulings on her debts too.
     count: usize,
 }
 
@@ -85,14 +87,14 @@ impl Waivers {
         }
     }
 
-    /// Makes it stand for a light wallet's waivers, unless that lacks some.
+    /// Makes it stand for the waivers in the owner's store, unless that lacks some.
     pub fn follow<D: Disk>(&mut self, node: &Node<D>, checkpoint_in_folder: u64) {
-        if let Some(wallet) = node.role.wallet()
-            && wallet.waiver_count() != self.count
-            && !self.are_missing(node)
-        {
-            let stated_at = Finality::at(node.role.network(), wallet.statement_root().max(checkpoint_in_folder));
-            *self = Self { stated_at, count: wallet.waiver_count() };
+        let (count, stated_by) = match node.role.wallet() {
+            Some(wallet) => (wallet.waiver_count(), wallet.statement_root()),
+            None => (node.full().map_or(0, |full| full.declarations_about_owner()), 0),
+        };
+        if count != self.count && !self.are_missing(node) {
+            *self = Self { stated_at: Finality::at(node.role.network(), stated_by.max(checkpoint_in_folder)), count };
         }
     }
 }
