@@ -84,9 +84,9 @@ impl Claims {
     }
 
     /// See [`Waits::poll`].
-    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) -> Vec<BlockId> {
+    pub fn follow_reach(&mut self, clock: &Clock, reach: Reach, is_served: impl Fn(&BlockId) -> bool) -> Vec<BlockId> {
         let unclaimed = self.untraced.iter().chain(&self.due).chain(&self.withheld);
-        self.waits.poll(clock, reach, unclaimed.copied())
+        self.waits.poll(clock, reach, unclaimed.copied(), is_served)
     }
 
     /// The store's trace of a payment, with what she remembers of it.

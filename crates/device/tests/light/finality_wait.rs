@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Hash};
 use kestrel_light::{Destination, Message as Light};
+use kestrel_store::MemoryDisk;
 use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 
@@ -114,10 +115,43 @@ fn a_stall_that_has_been_cut_off_for_a_minute_does_not_wait_even_once_the_road_i
         mesh.wait(61);
         let send = pay_stall(&mut mesh);
         mesh.within(1, |mesh| is_accepted(mesh, STALL, &send));
+        mesh.wait(60);
+        let served = mesh.pay(PAYER, STALL, 48);
+        mesh.within(1, |mesh| is_accepted(mesh, STALL, &served));
+        mesh[STALL].serve(&[served], None, Hash::default(), false).unwrap();
         mesh.is_settling = false;
         mesh.join(GATEWAY, STALL);
         mesh.wait(1);
-        mesh.throughout(10, |mesh| is_accepted(mesh, STALL, &send));
+        mesh.throughout(10, |mesh| is_accepted(mesh, STALL, &send) && is_accepted(mesh, STALL, &served));
+    }
+}
+
+/// The gateway's route comes at once, and the rest of what it knows takes 8 s.
+#[test]
+fn a_sale_that_no_screen_has_served_is_checked_again_when_the_road_returns() {
+    for mut mesh in towns() {
+        mesh.cut(GATEWAY, STALL);
+        mesh.town.pay(PAYER, 4, BALANCE);
+        mesh.publish_to(LEDGER);
+        mesh.wait(61);
+        let send = pay_stall(&mut mesh);
+        mesh.within(1, |mesh| is_accepted(mesh, STALL, &send));
+        mesh.wait(2);
+        mesh.meddle(|from, _, message| match message {
+            Message::Light(Light::Hello(..) | Light::Route(..)) => vec![message],
+            _ if from == GATEWAY => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.join(GATEWAY, STALL);
+        mesh.wait(2);
+        mesh.throughout(8, |mesh| advice(mesh, STALL, &send) == Some(Advice::Wait));
+        mesh.stop_meddling();
+        mesh.cut(GATEWAY, STALL);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(30, |mesh| {
+            assert!(!is_accepted(mesh, STALL, &send));
+            advice(mesh, STALL, &send) == Some(Advice::Refuse)
+        });
     }
 }
 
@@ -126,16 +160,40 @@ fn stalls_behind_two_gateways_do_not_each_accept_half_of_a_double_spend() {
     spend_twice_behind_two_gateways(0);
 }
 
-/// See docs/limits.md.
+/// The ledger tells each gateway of the fork, whichever half has come first.
+#[test]
+fn a_rival_that_the_ledger_has_by_another_gateway_stops_a_sale_though_it_signs_nothing() {
+    for (kinds, is_winner_first) in [("LGlllG", true), ("LGlllG", false), ("LGFlFG", true), ("LGFlFG", false)] {
+        let (mut mesh, mut halves) = double_spend_behind_two_gateways(kinds);
+        let (loser, stall) = (halves[1].0, halves[1].1);
+        if !is_winner_first {
+            halves.reverse();
+        }
+        for (send, payee, phone) in halves {
+            mesh.start_from(PAYER, phone);
+            mesh.join(PAYER, payee);
+            mesh.within(30, |mesh| mesh.verdict(LEDGER, &send).is_some());
+            mesh.cut_off(PAYER);
+            mesh.throughout(20, |mesh| !is_accepted(mesh, stall, &loser));
+        }
+        mesh.throughout(130, |mesh| !is_accepted(mesh, stall, &loser));
+        assert_eq!(advice(&mut mesh, stall, &loser), Some(Advice::Refuse), "{kinds}");
+    }
+}
+
+/// The rival comes after the wait, as it may to a stall that is cut off. See docs/limits.md.
 #[test]
 #[should_panic(expected = "the half that loses is accepted")]
 fn stalls_do_not_each_accept_half_of_a_double_spend_while_the_ledger_signs_nothing_for_over_a_minute() {
     spend_twice_behind_two_gateways(61);
 }
 
-/// For so many seconds the ledger holds the first half and no rival, and that half still loses.
-fn spend_twice_behind_two_gateways(seconds_between: u64) {
-    let (mut mesh, other_gateway) = (Mesh::new("LGlllG"), 5);
+/// One half of a double spend: its send, its stall, and the disk of the phone that has signed it.
+type Half = (BlockId, usize, MemoryDisk);
+
+/// The winner and the loser are each for a stall behind a gateway of its own. Neither has left its phone, and the ledger signs nothing.
+fn double_spend_behind_two_gateways(kinds: &str) -> (Mesh, [Half; 2]) {
+    let (mut mesh, other_gateway) = (Mesh::new(kinds), 5);
     let old = mesh.backup(PAYER);
     let mut halves = [STALL, OTHER].map(|stall| {
         mesh.start_from(PAYER, old.copy());
@@ -147,15 +205,20 @@ fn spend_twice_behind_two_gateways(seconds_between: u64) {
         (send, stall, mesh.backup(PAYER))
     });
     halves.sort_by_key(|(send, ..)| send.hash);
-    let [(winner, second_stall, second_phone), (loser, first_stall, first_phone)] = halves;
     mesh.chain(&[STALL, GATEWAY, LEDGER, other_gateway, OTHER]);
     for gateway in [GATEWAY, other_gateway] {
         mesh.delay(gateway, LEDGER, Duration::from_millis(350));
         mesh.delay(LEDGER, gateway, Duration::from_millis(350));
     }
     mesh.wait(30);
-
     mesh.is_settling = false;
+    (mesh, halves)
+}
+
+/// For so many seconds the ledger holds the first half and no rival, and that half still loses.
+fn spend_twice_behind_two_gateways(seconds_between: u64) {
+    let (mut mesh, halves) = double_spend_behind_two_gateways("LGlllG");
+    let [(winner, second_stall, second_phone), (loser, first_stall, first_phone)] = halves;
     mesh.start_from(PAYER, first_phone);
     mesh.join(PAYER, first_stall);
     mesh.within(5, |mesh| mesh.is_applied(LEDGER, &loser) && mesh.check(first_stall, &loser) == Check::Passed);

@@ -287,6 +287,21 @@ fn a_stall_whose_route_returns_after_five_short_naps_refuses_spent_money() {
 }
 
 #[test]
+fn a_stall_that_naps_through_a_whole_check_does_not_accept_spent_money() {
+    let (mut mesh, send) = spent_money();
+    mesh.cut_off(LEDGER);
+    mesh.wait(200);
+    mesh.pause(STALL, 30);
+    show_payment(&mut mesh, &send);
+    for _ in 0..40 {
+        mesh.step();
+        mesh.pause(STALL, 3);
+    }
+    mesh.throughout(100, |mesh| is_wary(mesh, &send));
+    assert_eq!(super::behind::advice(&mut mesh, STALL, &send), Some(Advice::Risky));
+}
+
+#[test]
 fn no_wait_for_an_answer_ends_before_the_phone_has_been_awake_for_its_whole_time() {
     for seed in 0..500 {
         let (mut dice, mut clock, mut awake) = (Dice::new(seed), Clock::at(Duration::ZERO), Duration::ZERO);

@@ -10,7 +10,8 @@ use kestrel_lattice::{Domain, Hash, Network, SecretKey, Signature};
 use kestrel_sync::{Clock, Peer, Timer};
 use serde::{Deserialize, Serialize};
 
-/// A heartbeat counts only within so many minutes of a device's own calendar.
+/// A heartbeat that is older than a device's own calendar by more than so many minutes may be a replay, and does not count.
+/// A later one cannot be, so a calendar that is slow stops none.
 const CALENDAR_SLACK: u32 = 5;
 
 /// The ledger's word that it is running.
@@ -110,9 +111,10 @@ impl Heartbeats {
     pub fn hear(&mut self, clock: &Clock, network: &Network, calendar: u32, peer: Peer, heartbeat: Heartbeat) {
         let number = heartbeat.number();
         let is_current = |(minute, _): Number| minute.abs_diff(calendar) <= CALENDAR_SLACK;
-        let is_after = |other: Number| number > other || !is_current(other);
+        // The ledger's calendar may have been put back.
+        let is_after = |other: Number| number > other || is_current(number) && !is_current(other);
         let Some(link) = self.links.get_mut(&peer) else { return };
-        if !is_current(number) || !is_after(link.heard) {
+        if heartbeat.minute.saturating_add(CALENDAR_SLACK) < calendar || !is_after(link.heard) {
             return;
         }
         link.heard = number;

@@ -2,7 +2,8 @@
 //!
 //! While the ledger is in reach, or was in the last minute, "Hand it over" waits for a new payment to become final. No check
 //! can see a rival that is on its way to another gateway, and a link that has just dropped often returns. When it does, the
-//! minute begins again, once, so that no wait ends in the seconds before the gateway's answer.
+//! minute begins again, once, so that no wait ends in the seconds before the gateway's answer. When a road returns after a
+//! longer cut, the sales of the last minute wait too, unless a screen has already told her to hand over the goods.
 //!
 //! A restart breaks every link, and must not end a wait. So the wallet log says what was in reach, and a start counts that
 //! as having been in reach just now. See `journal/waiting-for-finality.md`.
@@ -63,6 +64,8 @@ pub(crate) struct Waits {
     /// The payments that wait for finality, and when each began to, oldest first.
     running: BTreeSet<BlockId>,
     by_age: VecDeque<(Duration, BlockId)>,
+    /// The payments of the last minute that have had no such wait, since the device was cut off, oldest first.
+    while_cut_off: VecDeque<(Duration, BlockId)>,
     /// Those whose wait has begun again.
     restarted: BTreeSet<BlockId>,
     /// When this run began, for its first minute.
@@ -94,8 +97,15 @@ impl Waits {
     }
 
     /// Follows what is in reach, and ends the waits that have run out. The `unclaimed` payments have never been accepted, so
-    /// they begin to wait if the ledger has just come in reach. Returns the payments whose wait has begun again.
-    pub fn poll(&mut self, clock: &Clock, reach: Reach, unclaimed: impl Iterator<Item = BlockId>) -> Vec<BlockId> {
+    /// they begin to wait if the ledger has just come in reach. So do the latest others that are not `is_served`.
+    /// Returns the payments to check again.
+    pub fn poll(
+        &mut self,
+        clock: &Clock,
+        reach: Reach,
+        unclaimed: impl Iterator<Item = BlockId>,
+        is_served: impl Fn(&BlockId) -> bool,
+    ) -> Vec<BlockId> {
         let is_over = |since: Duration| is_minute_over(clock, since);
         let had_road = self.has_road();
         self.follow_sleep(clock);
@@ -106,10 +116,12 @@ impl Waits {
         let was_ledger_near = self.nearby == Nearby::Ledger;
         self.nearby = if reach.hears_ledger { Nearby::Ledger } else { self.claimed.0 };
         let mut restarted = Vec::new();
+        while self.while_cut_off.pop_front_if(|(at, _)| clock.now() >= *at + Timer::LongestCheck.period()).is_some() {}
         if self.nearby != Nearby::Ledger {
             (self.running, self.by_age, self.restarted) = Default::default();
         } else if !was_ledger_near {
-            unclaimed.for_each(|send| self.begin(clock, send));
+            restarted.extend(self.while_cut_off.drain(..).map(|(_, send)| send).filter(|send| !is_served(send)));
+            unclaimed.chain(restarted.iter().copied()).for_each(|send| self.begin(clock, send));
         } else if self.has_road() && !had_road {
             restarted = self.restart(clock);
         }
@@ -147,7 +159,9 @@ impl Waits {
 
     /// A new payment waits for finality, unless the device is simply cut off.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
-        if self.nearby == Nearby::Ledger && self.running.insert(send) {
+        if self.nearby != Nearby::Ledger {
+            self.while_cut_off.push_back((clock.now(), send));
+        } else if self.running.insert(send) {
             self.by_age.push_back((clock.now(), send));
             clock.wake_after(Timer::LongestCheck);
         }

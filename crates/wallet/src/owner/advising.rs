@@ -11,7 +11,7 @@ impl Owner {
     /// Tells her which nodes are in reach. Call it before each [`Owner::poll`]. Returns the payments to check again, since
     /// the road has returned while they wait for finality.
     pub fn follow_reach(&mut self, clock: &Clock, reach: Reach) -> Vec<BlockId> {
-        self.claims.follow_reach(clock, reach)
+        self.claims.follow_reach(clock, reach, |send| self.incomes.is_served(send))
     }
 
     /// All that she knows for and against a payment to her.

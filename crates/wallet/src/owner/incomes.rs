@@ -64,6 +64,10 @@ impl Incomes {
         self.served.insert(send, served);
     }
 
+    pub fn is_served(&self, send: &BlockId) -> bool {
+        self.served.contains_key(send)
+    }
+
     pub fn record_answer(&mut self, send: BlockId, request: RequestName) {
         self.answered.insert(send, request);
     }
