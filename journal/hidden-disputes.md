@@ -31,7 +31,7 @@ A kiosk on an old disk can still resolve a forgotten dispute, if it meanwhile di
 
 **Tests.** `another_kiosk_ends_no_dispute`, `kiosk_on_an_old_disk_ends_no_dispute`, and for the other direction `kiosk_resolves_its_dispute_after_a_plain_restart`.
 
-## Open: a backlog of up to 4,096 blocks disputes nothing
+## A backlog of up to 4,096 blocks disputed nothing
 **Cause.** Touched accounts, rivals, forced sends and heads were noted or sent only for a large bundle, on the guess that a small one comes at once.
 
 **A fix that was undone.** It had no least size. That also removed the special case for the small rest of a large backlog. The report suggested noting a small backlog only if its answer is late.
@@ -42,10 +42,10 @@ In a busy mesh every reconciliation finds a few blocks, so honest sales would of
 A tester of the change also found that a passer-by's small backlog used up the node's one budget of 30 minutes, after which it took no dispute at all (`later_disputes.py`).
 The next attempt should dispute a small backlog only once its link has broken, or show that the short record's judge is wrong.
 
-**Tests,** which are expected to fail: `small_backlog_puts_only_its_accounts_in_dispute`, `rival_in_a_small_backlog…`, `forced_send_in_a_small_backlog…`.
+[The second design](lasting-evidence.md#a-small-backlog) holds.
 
-## Open: a disputed payer's next sale
-The same tester found that a light stall's dispute covers only that send and the sources asked about (`light/src/wallet/opinion.rs`). With the kiosk out of reach, the payer's next sale is accepted. No cure was tried.
+## A disputed payer's next sale
+The same tester found that a light stall's dispute covers only that send and the sources asked about (`light/src/wallet/opinion.rs`). With the kiosk out of reach, the payer's next sale was accepted. [It now covers the account's later blocks](lasting-evidence.md#the-payers-next-sale).
 
 ## One ledger process's backlog was taken for the other's
 The deterministic simulation [found that](last-sweep.md#two-ledger-processes). A later description by the same key replaced the earlier one if it counted as many blocks.

@@ -338,6 +338,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An old disk took back what its owner had been shown](guard-and-named-winners.md) |
 | | [Waiting made more work than working](collapse.md) |
 | | [A stall was not told of a dispute, or another word ended it](hidden-disputes.md) |
+| | [Evidence against a payment ended with a wait, a link or an overrule](lasting-evidence.md) |
 | | [A walker left a lost sale behind](carried-losers.md) |
 | | [A word without evidence, leases that filled, and challenges with no budget](stamps-and-their-budgets.md) |
 | | [Kiosks fetched a backlog at 8 KB a block](catching-up-by-gossip.md) |

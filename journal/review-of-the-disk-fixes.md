@@ -31,7 +31,7 @@ The test is `bad_page_lets_one_payment_answer_two_requests`.
 They now ask the till first, and fail if no warning comes.
 
 ## Still open
-No cure was tried for these, and each case is an expected failure.
+These were left open at first, and have [since been cured](lasting-evidence.md#warnings-that-a-full-disk-took).
 
 | Case | What happens | Cause |
 |---|---|---|

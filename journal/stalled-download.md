@@ -11,4 +11,4 @@ A kiosk tells its light stalls that it has given up waiting, so they wait 60 s a
 
 **Cost.** A liar with a later root can make provisional payments Risky for as long as it stays in reach.
 
-**What remains.** A backlog with no later root, or one that nobody has described or still offers, reaches no later payment.
+**Since then** a backlog [reaches later payments whether or not it is offered](lasting-evidence.md#a-backlog-that-is-no-longer-offered).

@@ -1,0 +1,96 @@
+# Evidence against a payment ends only by other evidence
+
+In each bug here a stall was told "Hand it over" though she, or her kiosk, had heard something against the payer.
+The cures share one rule. **What is heard against a block counts against its account from there on, until the blocks or the ledger decide it.** Time only turns Wait into Risky.
+
+## The payer's next sale
+**Found by** an independent test of [the earlier fixes](hidden-disputes.md), on real processes (`regressions/later_disputes.py`).
+
+**Cause.** A light wallet kept a kiosk's word for the one block that it was about. With that kiosk out of reach, the payer's next sale had no word against it.
+The same was so of a failed check, of money that the payer passed through a friend, and after a change of role or store.
+
+**Fix.** A dispute or a warning counts against the account's later blocks, and the payments that need their money. Those are `unanswered` at once, since the node that could end a wait is not there.
+It ends when the earlier block's sequence number is settled, or a gateway has judged the later payment. The warnings that one store hands to another have the disputed blocks too.
+
+**A wrong guess.** Covering every later block would let one false list of rivals keep a payer Risky for good, which `a_false_list_makes_a_stall_wait_once…` forbids.
+Taking the same kiosk's plain pass instead would let its old disk end the dispute. So a kiosk calls a later block *resolved* if it remembers disputing an earlier one, and each node's word on the nearest block counts. Reports do not grow.
+
+**Tests.** `dispute_covers_the_payers_next_sale`, `failed_check_covers…`, `dispute_covers_money_that_the_payer_passes_through_a_friend`, and for the other direction `next_sale_of_an_honest_payer…`.
+
+**Cost.** An honest payer whose sale was disputed or failed is Risky at that stall until she meets that kiosk or a gateway again. A lattice that has taken over from a light wallet doubts only his own later sends, and not a friend's.
+
+## A backlog that is no longer offered
+**Found by** a review of the known issues.
+
+**Cause.** After its 30 minutes a backlog reached new payments only while a later root was ahead and a neighbour offered it. One that was described after the node's time for disputes had been used up was dropped.
+
+**Fix.** It reaches them until their heads come, and the switch for "on offer" is gone. Catching up with the ledger ends that for later blocks, or a backlog whose holder never returns would count for ever.
+
+| What about a list of rivals that a neighbour only passes on? | Result |
+|---|---|
+| It lasts too, and the 30 minutes' bookkeeping is deleted | Not built. One key anywhere could make a whole cut-off valley Risky until its road returns. |
+| **It still reaches no new payment after 30 minutes** | Chosen. The node that met the rival's holder has the backlog too, which lasts. |
+
+**Tests.** `spent_money_is_not_accepted_once_its_backlog_is_no_longer_offered`, `an_honest_payer_whom_an_abandoned_backlog_touches…` and `a_backlog_is_heeded_though_an_earlier_one_has_used_up_the_wait`.
+The first replaces the half of `a_stalled_download_spares…` that demanded the acceptance.
+
+**Cost.** A full node that describes a false backlog makes provisional payments Risky at each node that it meets, until that node has caught up with the ledger. An honest passer-by does that to the accounts that he is ahead in, unless their owners bring those blocks.
+
+## A small backlog
+[The first fix](hidden-disputes.md#a-backlog-of-up-to-4096-blocks-disputed-nothing) treated it as a large one, and was undone.
+
+| Option | Result |
+|---|---|
+| Dispute it at once | Any two nodes that meet differ a little, so honest payments were called disputed. It also used up the node's 30 minutes. |
+| Note it only once its link has broken | Not built. A cut is noticed after seconds, and the reported case pays within them. |
+| **Note it at once. Its accounts only wait while it is on its way, and are disputed once it is left behind** | Chosen. |
+
+It is left behind when its link breaks, after a minute, or at a restart. It takes none of the 30 minutes, so its payments are then Risky and do not wait.
+A node whose payments the ledger is settling notes none: its sales wait for finality, and each would cost a write of a byte for every account.
+
+**Tests.** The three that were expected to fail, `small_backlog_on_its_way…`, `restart_does_not_forget_a_small_backlog…` and `small_backlog_that_is_left_behind_spares_a_payer…`.
+
+**Cost.** A session with any news also sends its heads, about 45 bytes and 3 for each account. A cut-off node writes `disputes.log` for it.
+
+**What remains.** While it is on its way, only the payer's own account is looked at, and not the sources of his money. A node notes none while it has 16 backlogs.
+
+## A kiosk outweighed a stand-in's own dispute
+**Found by** a review of the known issues. A stand-in took any certified node's pass, though its own node knew of a neighbour's backlog that the kiosk had never seen.
+
+**Fix.** The dispute wins against a cut-off node, unless that node has itself offered blocks of the payer's account. Without that exception a stall that is merely behind her kiosk would wait for her whole download, which is what a stand-in is to spare her.
+
+**Tests.** `light/stand_in_disputes.rs`.
+
+**Cost.** An honest payer whom only an uncertified neighbour's backlog touches waits until it has come. A cheat who has news in both backlogs is still passed.
+
+## Warnings that a full disk took
+**Found by** [an independent test of the fixes to full disks](review-of-the-disk-fixes.md#still-open).
+
+| Case | Fix | Cost |
+|---|---|---|
+| A kiosk that had lost news passed a double spend. | While it is cut off it gives no verdict on a new sale, as after lost disputes. | Its light stalls wait until its owner overrules, or the ledger is back. |
+| An overrule cleared the sale that the lost news was about. | The provisional payments from before that start go into the file of warnings. | Honest ones among them are Risky until final. |
+| A full wallet's overrule let it repay a waived debt. | The guard records a lattice's waivers, as it did a light wallet's. | She repays nothing unasked until that checkpoint is back. |
+
+**Tests.** The three cases on real processes, `kiosk_that_has_lost_news…` and `overrule_of_lost_news_leaves…`.
+
+## Waits that ran out
+**Found by** a review of the known issues, and the first by [a check from outside](promise-check-19.md).
+
+**The road returned just after a sale.** The advice stayed, though the answer was seconds away. The last minute's sales now wait for finality and are checked again, unless a screen has served them.
+Older ones are left alone, or a program that only reads the advice would see days of sales go back to Wait. The test is `a_sale_that_no_screen_has_served…`.
+
+**The ledger signs nothing for a minute.** The plan was to ask it for a rival when the wait runs out. That proved needless: it tells every gateway of each fork at once, whether or not it signs.
+`a_rival_that_the_ledger_has_by_another_gateway…` now shows that for both roles, and passed with no change. What is left is a rival that comes after the minute, as at any cut-off stall.
+
+**Naps.** They put a check off by 30 s at most, and it then ended as if nobody could answer. It is now `unanswered`, and goes on. The test is `a_stall_that_naps_through_a_whole_check…`.
+A phone that is late at every wake-up has Risky sales while a certified node seems in reach and says nothing.
+
+**A wrong calendar.** A device ignored the ledger's heartbeats unless they were within five minutes of its calendar.
+
+| Option | Result |
+|---|---|
+| Count any rising heartbeat | A recording would then stop a cut-off valley's trade, and its signing after a start. To a device that looks exactly like a fast calendar, and `a_forged_or_old_heartbeat_does_not_stop_a_stall_from_trading` forbids it. |
+| **Count one that is later than the calendar** | Chosen. It cures a slow calendar, such as 1970 after a flat battery. Only such a device can be misled by a recording. |
+
+The test is `a_stall_with_a_slow_calendar…`. That of a fast calendar is still expected to fail, and kiosks still sign no heartbeats.
