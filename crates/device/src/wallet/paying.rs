@@ -453,6 +453,7 @@ impl<D: Disk> Wallet<D> {
     fn claim(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         self.update_offered_day(cx);
         let (hearsay, claimable) = (self.hearsay(node, cx), node.role.take_claimable());
+        node.doubt_replays(cx, &claimable);
         self.note_arrivals(node, &claimable);
         let Some(account) = &mut self.account else { return };
         account.owner.set_today(self.calendar.minute.unwrap_or(0).max(node.ledger_minute()));

@@ -382,6 +382,55 @@ fn a_root_that_a_walker_has_brought_delays_nothing() {
     }
 }
 
+/// The payer has spent most of his money in town. He pays the light stall from the rest, and she shows the kiosk his leaf.
+/// He then goes back to an old disk, and signs so many blocks before he pays.
+fn replay_at_a_kiosk_that_has_seen_the_leaf(padding: u64) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGGlll");
+    let (old, other_stall) = (mesh.backup(PAYER), 5);
+    mesh.chain(&[LEDGER, TOWN, PAYER]);
+    mesh.wait(10);
+    let spent = mesh.pay(PAYER, TOWN, BALANCE - 10);
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &spent));
+    mesh.wait(30);
+    mesh.cut_off(PAYER);
+    mesh.wait(130);
+    mesh.chain(&[LIGHT_STALL, NODE, other_stall, PAYER]);
+    mesh.wait(10);
+    mesh.drop_routed_queries_from(PAYER);
+    let honest = mesh.pay(PAYER, other_stall, 5);
+    mesh.within(70, |mesh| is_accepted(mesh, other_stall, &honest));
+    mesh.wait(10);
+    mesh.cut_off(other_stall);
+
+    mesh.start_from(PAYER, old);
+    mesh.join(PAYER, LIGHT_STALL);
+    mesh.cut_off(NODE);
+    mesh.within(200, |mesh| mesh[PAYER].may_sign());
+    mesh.cut_off(PAYER);
+    (1..=padding).for_each(|cents| _ = mesh.pay(PAYER, LIGHT_STALL, cents));
+    let order = mesh.order(NODE, 49);
+    let send = mesh.submit_within(70, PAYER, &order).unwrap();
+    mesh.join(PAYER, NODE);
+    mesh.within(10, |mesh| mesh.is_applied(NODE, &send));
+    (mesh, send)
+}
+
+#[test]
+fn a_full_stall_that_has_seen_the_payers_newer_leaf_accepts_no_older_state() {
+    for padding in [0, 3] {
+        let (mut mesh, send) = replay_at_a_kiosk_that_has_seen_the_leaf(padding);
+        for _ in 0..2 {
+            mesh.throughout(70, |mesh| !is_accepted(mesh, NODE, &send));
+            assert_eq!(
+                (advice(&mut mesh, NODE, &send), mesh.check(NODE, &send)),
+                (Some(Advice::Risky), Check::Outdated)
+            );
+            mesh.cut_power(NODE);
+            mesh.join(PAYER, NODE);
+        }
+    }
+}
+
 #[test]
 fn a_claim_to_have_the_checkpoints_gets_one_wait_however_often_it_is_made() {
     let mut mesh = village('G', |_| {});

@@ -158,16 +158,26 @@ impl Unrooted {
         self.forked.contains(&id.account) || self.hashes.get(&(id.account, id.seq)).is_some_and(|hash| *hash != id.hash)
     }
 
-    /// Whether this is a send to `payee` that the node first saw after a leaf which had passed it.
+    /// Whether an earlier leaf of a held block's account ends another branch. The node holds every block before this one.
+    fn has_leaf_against(&self, lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
+        let mut earlier = self.leaves.range(BlockId { account: id.account, ..BlockId::FIRST }..*id);
+        earlier.any(|(head, _)| head.seq < id.seq && lattice.find(head).is_none())
+    }
+
+    /// Whether this is a send to `payee` that the node first saw after a leaf which had passed it, or that a leaf contradicts.
     ///
     /// Others are not told of that. A traveller's earlier payment often comes late, as the source of somebody else's money.
     pub fn is_replay_to(&self, lattice: &Lattice<impl BlockStore>, id: &BlockId, payee: &Address) -> bool {
-        let Some(first_after_leaf) = self.leaves_beyond(lattice, id).min() else { return false };
+        let first_after_leaf = self.leaves_beyond(lattice, id).min();
+        if first_after_leaf.is_none() && !self.has_leaf_against(lattice, id) {
+            return false;
+        }
         match lattice.find(id) {
             Some(at) => {
-                at >= first_after_leaf && matches!(lattice.block(at).body, Body::Send { to, .. } if to == *payee)
+                let is_replay = first_after_leaf.is_some_and(|first| at >= first) || self.has_leaf_against(lattice, id);
+                is_replay && matches!(lattice.block(at).body, Body::Send { to, .. } if to == *payee)
             }
-            None => self.replays.get(&(id.account, id.seq)) == Some(payee),
+            None => first_after_leaf.is_some() && self.replays.get(&(id.account, id.seq)) == Some(payee),
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, CountedDisputes, Disputes, Lattice, Ref};
+use kestrel_lattice::{BlockId, BlockStore, CountedDisputes, Disputes, Lattice, Ref};
 use kestrel_store::{Disk, File, Stored, ValueFile};
 use kestrel_sync::Timer;
 use kestrel_wallet::advice::Warnings;
@@ -73,6 +73,19 @@ impl DoubtsFile {
 }
 
 impl<D: Disk> Node<D> {
+    /// Of these new payments to the owner, doubts those that a leaf has passed or contradicts, until the lattice has the
+    /// checkpoint of its newest root. Light wallets have shown it those leaves, and it warns light payees by them too.
+    pub(crate) fn doubt_replays(&mut self, cx: &mut Context<D>, sends: &[BlockId]) {
+        let (Some(full), owner) = (self.full(), cx.identity.address()) else { return };
+        let root = full.roots.newest().map_or(0, |root| root.number);
+        if root <= full.lattice.last_checkpoint().0 {
+            return;
+        }
+        let replays = sends.iter().filter(|send| full.serving.server.is_replay_to(&full.lattice, send, &owner));
+        let outdated = replays.map(|send| (*send, root)).collect();
+        self.add_warnings(cx, Warnings { outdated, ..Warnings::default() });
+    }
+
     /// Whether it doubts every provisional payment, since damage or a full disk has taken the record of its disputes.
     pub(crate) fn has_lost_disputes(&self) -> bool {
         self.full().is_some_and(|full| full.lag().doubts_every_block())
