@@ -77,7 +77,7 @@ A node whose payments the ledger is settling notes none: its sales wait for fina
 ## Waits that ran out
 **Found by** a review of the known issues, and the first by [a check from outside](promise-check-19.md).
 
-**The road returned just after a sale.** The advice stayed, though the answer was seconds away. The last minute's sales now wait for finality and are checked again, unless a screen has served them.
+**The road returned just after a sale.** The advice stayed, though the answer was seconds away. The last minute's sales now wait for finality, unless a screen has served them.
 Older ones are left alone, or a program that only reads the advice would see days of sales go back to Wait. The test is `a_sale_that_no_screen_has_served…`.
 
 **The ledger signs nothing for a minute.** The plan was to ask it for a rival when the wait runs out. That proved needless: it tells every gateway of each fork at once, whether or not it signs.

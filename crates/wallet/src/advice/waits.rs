@@ -98,7 +98,7 @@ impl Waits {
 
     /// Follows what is in reach, and ends the waits that have run out. The `unclaimed` payments have never been accepted, so
     /// they begin to wait if the ledger has just come in reach. So do the latest others that are not `is_served`.
-    /// Returns the payments to check again.
+    /// Returns the payments whose wait has begun again.
     pub fn poll(
         &mut self,
         clock: &Clock,
@@ -120,8 +120,8 @@ impl Waits {
         if self.nearby != Nearby::Ledger {
             (self.running, self.by_age, self.restarted) = Default::default();
         } else if !was_ledger_near {
-            restarted.extend(self.while_cut_off.drain(..).map(|(_, send)| send).filter(|send| !is_served(send)));
-            unclaimed.chain(restarted.iter().copied()).for_each(|send| self.begin(clock, send));
+            let latest = std::mem::take(&mut self.while_cut_off).into_iter().map(|(_, send)| send);
+            unclaimed.chain(latest.filter(|send| !is_served(send))).for_each(|send| self.begin(clock, send));
         } else if self.has_road() && !had_road {
             restarted = self.restart(clock);
         }
