@@ -36,6 +36,10 @@ The first replaces the half of `a_stalled_download_spares…` that demanded the 
 
 **Cost.** A full node that describes a false backlog makes provisional payments Risky at each node that it meets, until that node has caught up with the ledger. An honest passer-by does that to the accounts that he is ahead in, unless their owners bring those blocks.
 
+## A restart during a merge
+**Found by** the deterministic simulation, once these fixes had dealt its seeds afresh (1500000030). While a bundle arrives, a head that has come since the reconciliation clears no account.
+Since when that was so was not stored, so a start cleared those accounts in mid-merge. It now counts from the reconciliation. The test is `a_restart_during_a_merge_ends_no_dispute`.
+
 ## A small backlog
 [The first fix](hidden-disputes.md#a-backlog-of-up-to-4096-blocks-disputed-nothing) treated it as a large one, and was undone.
 

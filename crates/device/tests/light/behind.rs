@@ -319,6 +319,26 @@ fn a_dispute_ends_with_its_blocks_though_their_bundle_is_still_awaited() {
     mesh.within(1, |mesh| mesh[NODE].lattice().dispute_revision().is_none());
 }
 
+/// The payer's head has come by another way, and the bundle is on its way again in the start's first flush (seed 1500000030).
+#[test]
+fn a_restart_during_a_merge_ends_no_dispute() {
+    let mut mesh = village_with_unanchored_backlog();
+    begin_download(&mut mesh);
+    let town = mesh[TOWN].lattice();
+    let head = town.winners(town.account(&mesh.address(PAYER)).unwrap()).last().unwrap();
+    let (id, block, proof) = (town.id(head), town.block(head), town.stored_proof(head));
+    mesh[NODE].admit(|lattice| lattice.insert(&id, &block, proof.as_ref()));
+    mesh.wait(10);
+    mesh[NODE].admit(|lattice| {
+        let stored = postcard::to_stdvec(lattice.disputes()).unwrap();
+        lattice.resume_disputes(postcard::from_bytes(&stored).unwrap());
+        lattice.set_merging(true);
+        assert!(lattice.is_block_in_dispute(&id));
+        lattice.set_merging(false);
+        assert!(!lattice.is_block_in_dispute(&id));
+    });
+}
+
 #[test]
 fn a_kiosk_s_restart_ends_no_dispute_for_a_light_stall() {
     let mut mesh = village_with_backlog('G', spend_all);

@@ -282,6 +282,11 @@ impl Backlog {
         heads.any(|head| head.find(lattice, &names.key).is_none_or(|at| names.merging_from.is_some_and(|it| at >= it)))
     }
 
+    /// A start cannot tell which of its blocks came in a merge that is still going on.
+    pub fn resume_merge(&mut self) {
+        self.names.merging_from = self.open_from;
+    }
+
     /// Notes whether a bundle is arriving. Says whether that may end some account's dispute.
     pub fn follow_merge(&mut self, is_merging: bool, next: Ref) -> bool {
         let was_merging = self.is_merging();

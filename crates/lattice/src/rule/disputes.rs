@@ -115,6 +115,7 @@ impl<S: BlockStore> Lattice<S> {
         for backlog in &mut disputes.backlogs {
             backlog.is_untouched.truncate(accounts as usize);
             backlog.open_from = backlog.open_from.map(|first| len.min(first));
+            backlog.resume_merge();
             backlog.overdue =
                 backlog.overdue.map(|(first, end)| (len.min(first), if end == ENDLESS { end } else { len.min(end) }));
         }
