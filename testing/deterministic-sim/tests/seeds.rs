@@ -160,8 +160,9 @@ const SOMEBODY_IS_BEHIND: [&str; 5] = [
 ];
 
 /// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
-const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
+const LIGHT_WALLET_IS_BEHIND: [&str; 5] = [
     "has not caught up",
+    "'s chain ends at",
     "has not claimed",
     "), and the ledger says (",
     "as lost (provisional, moving 0), and it is lost (final, moving 0)",
