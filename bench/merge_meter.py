@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 from collections import Counter
 from pathlib import Path
@@ -44,6 +45,7 @@ class Meter:
         self.mesh, self.began = mesh, began
         self.seconds: list[Second] = []
         self.usages: list[Usage] = []
+        self.road_bytes: list[list[int]] = []  # every ten seconds, what each road has carried away from the far node
         self.statuses: dict[str, Json] = {node.kind: {} for node in mesh.full}
         self.first_statuses: dict[str, Json] = {}
         self.first_bytes = self.link_bytes()
@@ -70,6 +72,7 @@ class Meter:
         while True:
             if len(self.seconds) % 10 == 0:
                 self.usages.append(self.usage())
+                self.road_bytes.append([self.mesh.count(it).back for it in self.mesh.links if it.kind == "road"])
             began, before = now(), self.link_bytes()
             states: dict[str, Counter[str]] = {node.kind: Counter() for node in self.mesh.full}
             for _ in range(LOOKS_A_SECOND):
@@ -142,6 +145,11 @@ class Meter:
             shares["machine idle"] = round(100 * used.machine_idle / used.at)
         return shares
 
+    def busiest_road(self) -> Json:
+        counts = max(zip(*self.road_bytes, strict=True), key=lambda it: it[-1] - it[0], default=(0,))
+        tens = [(late - early) // 1000 for early, late in itertools.pairwise(counts)]
+        return {"KB": (counts[-1] - counts[0]) // 1000, "KB_in_each_10_s": tens}
+
     def costs(self) -> Json:
         def heard(kind: str) -> dict[str, int]:
             grown: Counter[str] = Counter(self.statuses[kind]["heard_bytes"])
@@ -154,6 +162,7 @@ class Meter:
 
         return {
             "link_KB": {way: (count - self.first_bytes[way]) // 1000 for way, count in self.link_bytes().items()},
+            "roads": self.busiest_road(),
             "bundles_KB": {kind: bundles(kind) for kind in self.statuses},
             "heard_KB": {kind: heard(kind) for kind in self.statuses},
             "heap_MB": {kind: round(max(second.heap_mb[kind] for second in self.seconds)) for kind in self.statuses},

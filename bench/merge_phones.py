@@ -8,7 +8,7 @@ the bridge coming up, and null is a miss: not by --limit.
 
 warned_s, proved_s   The far node knows of every fork, and then rejects the last lost send of each.
 agree_s              It counts the checkpoints that the ledger had at the start, and the gateway holds side b's sends.
-singles_s            It also has singly each checkpoint that came in a roll-up. The run does not wait for that.
+singles_s            It also has singly each checkpoint that came in a roll-up.
 final_s              Side b's sends are final at the far node. Both figures ask about a sample and the last sends.
 phones               [p50, p90, p99, last] of when a cheated wallet shows the cheat as flagged and all its payments as
                      lost, and of when a wallet shows all its earlier payments as final.
@@ -17,11 +17,13 @@ sales                The same, from each order, for the payer's signature, for t
                      Orders name a bare address, so they include the look-up of a payee. Five cheats keep buying.
                      People trade until every wallet shows its earlier payments as final.
 spent_accepted       Their sales that were accepted and lost, though ordered after the far node knew of the fork.
+roads                The kilobytes that the busiest road carried away from the far node, in all and in each ten seconds.
 shares               Where the time went, until the two nodes agreed and afterwards (merge_meter.py).
 
 A run at full size needs 12 GB of --scratch, most of it for the notaries, 10 GB of --disk, and a core for 100 phones.
 Every answer of a wallet is checked against the dumps, and those against the rule. At full size that last step takes
 minutes and 10 GB, so --dump leaves it for `rule.py`. The last line is JSON. Exits 1 on a wrong answer, and 2 on a miss.
+A wallet that is not restored in time is a miss too.
 """
 
 import argparse
@@ -135,6 +137,11 @@ class Run:
             await asyncio.sleep(2)
         self.joined.add(phone)
 
+    async def say_joined(self) -> None:
+        while True:
+            await asyncio.sleep(30)
+            say("wallets that are ready:", len(self.joined))
+
     async def join_all(self) -> int:
         """On wide links, nearest first. Returns how many were not ready in time. Those relay, and do not trade."""
         mesh, hops = self.mesh, self.mesh.hops()
@@ -147,8 +154,9 @@ class Run:
             mesh.nodes.remove(mesh.visitor)
             return 0
         joins = [self.spawn(self.join(phone, place / JOIN_RATE)) for place, phone in enumerate(wallets)]
+        progress = self.spawn(self.say_joined())
         late = (await asyncio.wait(joins, timeout=len(wallets) / JOIN_RATE + self.args.join_limit))[1]
-        for join in late:
+        for join in (progress, *late):
             join.cancel()
         mesh.absent = set(wallets) - self.joined
         self.lost = {phone: sends for phone, sends in self.lost.items() if phone in self.joined}
@@ -255,7 +263,7 @@ class Run:
         if not self.args.agree_only:
             goals["final_at_gateway_s"] = self.await_all(mesh.gateway, probes["b"], lambda it: it["final"])
             goals["final_s"] = self.await_all(mesh.far, probes["b"], lambda it: it["final"])
-        self.spawn(self.reach("singles_s", self.await_singles(meter, checkpoint)))
+            goals["singles_s"] = self.await_singles(meter, checkpoint)
         await asyncio.wait([self.spawn(self.reach(*goal)) for goal in goals.items()], timeout=self.args.limit)
 
         def has_open_payments() -> bool:
@@ -408,7 +416,7 @@ def options() -> argparse.ArgumentParser:
     cli.add_argument("--disk", help="where those of the three full nodes go instead, to count their time on a disk")
     cli.add_argument("--prepare", action="store_true", help="only fill the folder of --keep")
     cli.add_argument("--limit", type=float, default=1800, help="give up so many seconds after the bridge came up")
-    cli.add_argument("--join-limit", type=float, default=180, help="the longest wait for the wallets to be restored")
+    cli.add_argument("--join-limit", type=float, default=900, help="the longest wait for the wallets to be restored")
     cli.add_argument("--agree-only", action="store_true", help="end once the two nodes agree")
     cli.add_argument("--dump", type=Path, help="write the far node's dump here, and do not run rule.py")
     cli.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
@@ -439,7 +447,10 @@ def main() -> int:
             if args.logs:
                 mesh.keep_logs(args.logs)
     print(json.dumps(figures))
-    return 1 if figures["wrong"] else 2 if None in figures.values() or figures["phones"]["rejected_s_misses"] else 0
+    if figures["wrong"]:
+        return 1
+    has_missed = None in figures.values() or figures["not_joined"] or figures["phones"]["rejected_s_misses"]
+    return 2 if has_missed or figures["phones"]["final_s_misses"] and not args.agree_only else 0
 
 
 if __name__ == "__main__":

@@ -16,10 +16,12 @@ from catchment_mesh import Json
 # The three full nodes' part of the cores, as so many phones'.
 FULL_NODES_WEIGHT = 600
 ROWS: dict[str, Callable[[Json], object]] = {
+    "Wallets that were not restored in time": lambda run: run["not_joined"],
     "Every fork is known at the bridge": lambda run: run["warned_s"],
     "Every flip is proved at the bridge": lambda run: run["proved_s"],
     "A cheated phone shows its rejection": lambda run: run["phones"]["rejected_s"],
     "Time to agree": lambda run: run["agree_s"],
+    "The single checkpoints have come": lambda run: run.get("singles_s"),
     "The whole valley is final, at the bridge": lambda run: run.get("final_s"),
     "The same, on a phone": lambda run: run["phones"]["final_s"],
     "The healthy gateway is behind, at most": lambda run: run["gateway_behind_s"],
