@@ -57,6 +57,9 @@ pub(crate) struct Neighbour {
     pub room: crate::node::room::RoomExchange,
     pub repeats_told: kestrel_light::Repeats,
     pub repeats_heard: kestrel_light::Repeats,
+    pub deferred: kestrel_light::Deferred,
+    /// See [`crate::Device::set_link_queues`].
+    pub queue: Option<kestrel_light::LinkQueue>,
 }
 
 impl Neighbour {
@@ -74,6 +77,8 @@ impl Neighbour {
             room,
             repeats_told,
             repeats_heard,
+            deferred: kestrel_light::Deferred::default(),
+            queue: None,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use kestrel_device::{Action, Device, Lane, Message, SettlementState};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, BlockId, BlockStore, Checkpoint, Hash, Network, NodeCertificate, Ref, Verdict};
-use kestrel_light::Destination;
+use kestrel_light::{Destination, LinkQueue};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, Identity, Order, Refusal};
@@ -482,12 +482,25 @@ impl Mesh {
         for node in 0..self.nodes.len() {
             let now = self.uptime(node);
             if self.paused != Some(node) && self[node].wake_at().is_some_and(|at| at <= now) {
+                self.tell_link_queues(node);
                 self.timed(node, |device| device.flush(now))
                     .unwrap()
                     .into_iter()
                     .for_each(|action| self.act(node, action));
             }
         }
+    }
+
+    fn tell_link_queues(&mut self, node: usize) {
+        let mut queues = BTreeMap::new();
+        for ((_, to), link) in self.rates.range((node, 0)..(node + 1, 0)) {
+            let rate = u64::from(link.bytes_a_second);
+            let bytes = link.busy_until.saturating_sub(self.now).as_millis() as u64 * rate / 1000;
+            let peers = self.links.keys().filter(|peer| self.links[peer].contains(&node));
+            let peers = peers.filter(|peer| self.other_end(**peer, node) == Some(*to));
+            queues.extend(peers.map(|peer| (*peer, LinkQueue { bytes, rate })));
+        }
+        self[node].set_link_queues(|peer| queues.get(&peer).copied());
     }
 
     /// What a device's clock says.

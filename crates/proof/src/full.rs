@@ -8,7 +8,7 @@ use kestrel_lattice::{
     Acct, Address, Block, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, Proof, Ref, Run, Verdict,
 };
 
-use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
+use crate::{Base, BaseId, Judgement, MerkleProof, Prover, Start, State, StateRoot};
 
 /// So many of a leaf's waiting receives are offered as sources of money.
 const WAITING_SHOWN: usize = 64;
@@ -63,6 +63,13 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
     /// The digest of an account's leaf at that root.
     pub fn leaf_digest(&self, account: &Address) -> Option<Hash> {
         Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
+    }
+
+    /// Whether an account's leaf decides all its blocks: it covers them, and none of its receives waits.
+    pub fn decides_all_blocks(&self, account: Acct) -> bool {
+        let Some((state, _)) = self.tree else { return false };
+        state.height(account) == self.lattice.height(account)
+            && state.leaf(self.lattice, account, &[], 0).is_some_and(|leaf| leaf.waiting == MerkleProof::Empty)
     }
 
     /// The blocks that an account's leaf lists as rejected.

@@ -64,7 +64,7 @@ impl Restarts {
     }
 
     /// The world's name for a link, unless `peer` is that of an earlier epoch.
-    fn link_of(&self, peer: Peer) -> Option<Peer> {
+    pub fn link_of(&self, peer: Peer) -> Option<Peer> {
         if peer < FIRST_RESTARTED && !self.links.contains_key(&peer) {
             return Some(peer);
         }

@@ -207,6 +207,7 @@ impl<D: Disk> Device<D> {
     fn cancel_query(&mut self, peer: Peer, label: u32) {
         self.node.role.cancel_query(peer, label);
         self.cx.transport.relay.hear_cancel(peer, label);
+        self.cx.neighbour(peer).deferred.cancel(label);
     }
 
     /// Follows the new ledger key that a report may bring.

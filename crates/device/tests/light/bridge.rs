@@ -117,7 +117,7 @@ pub fn meet(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<RefCell<Tally>
     tally
 }
 
-fn are_final(mesh: &Mesh, sends: &[(usize, BlockId)]) -> bool {
+pub fn are_final(mesh: &Mesh, sends: &[(usize, BlockId)]) -> bool {
     sends.iter().all(|(payer, send)| mesh.is_final(*payer, send))
 }
 

@@ -24,13 +24,18 @@ const STRANGER: usize = FIRST + CROWD + 1;
 
 /// The far node and the gateway each hold a large backlog that the other lacks.
 fn valley_with_own_backlog() -> Mesh {
-    let (mut mesh, mut dice) = (valley(CROWD, ROWS, LARGE).mesh, Dice::new(2));
+    let mut mesh = valley(CROWD, ROWS, LARGE).mesh;
+    add_own_backlog(&mut mesh);
+    mesh
+}
+
+pub fn add_own_backlog(mesh: &mut Mesh) {
+    let mut dice = Dice::new(2);
     for _ in 0..LARGE {
         let body = Body::send(mesh.address(FAR), 1.try_into().unwrap(), dice.roll(0..1 << 32) as u32);
-        sign_at(&mut mesh, FAR, 0, body);
+        sign_at(mesh, FAR, 0, body);
     }
     mesh.wait(60);
-    mesh
 }
 
 /// Gives one node the next block of an account that has no device.

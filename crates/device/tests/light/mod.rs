@@ -7,6 +7,7 @@ mod backpressure;
 pub mod behind;
 mod beyond_limits;
 mod bridge;
+mod bridge_finality;
 mod bridge_sales;
 mod busy_payer;
 mod catching_up;

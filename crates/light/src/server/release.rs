@@ -2,8 +2,9 @@
 //!
 //! **Invariant:** at most [`WINDOW`] of them have been told, and have yet to ask again.
 //!
-//! Each then fetches its leaf and asks about all its blocks. A thousand that did so at once would fill their road for minutes,
+//! Each then asks about all the blocks that it still watches. A thousand that did so at once would fill their road for minutes,
 //! and every sale would wait behind them. A wallet's next query frees its place, so a slower road slows the pace by itself.
+//! No owner waits for this, since the leaves [go ahead](crate::Deferred).
 //! See `journal/sales-after-agreement.md`.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -27,6 +27,8 @@ const LEAST_RATE: u32 = 500;
 pub(super) struct Bridge {
     /// When a bundle was last crossing, if the node has since been saying that it has a backlog.
     crossing_at: Option<Duration>,
+    /// See [`kestrel_light::Answerer::backlog_blocks`].
+    pub backlog_blocks: u32,
 }
 
 impl Bridge {
@@ -58,6 +60,9 @@ impl<D: Disk> Full<D> {
         let is_crossing = self.is_bundle_crossing(cx, next_hop);
         let is_unsettled = self.lag().is_behind || self.lattice.provisional() as usize > cx.config.large_blocks;
         if is_crossing && (self.bridge.has_backlog() || cx.clock.is_overloaded()) {
+            if !self.bridge.has_backlog() {
+                self.bridge.backlog_blocks = self.lattice.len();
+            }
             self.bridge.crossing_at = Some(cx.clock.now());
         } else if self.bridge.crossing_at.is_some_and(|at| cx.clock.expired(Timer::ClaimedCheckpoints, at))
             || !is_unsettled
