@@ -7,7 +7,6 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Checkpoint};
 use kestrel_light::{Item, Message as Light};
-use kestrel_sync::Timer;
 
 use super::bridge::{CROWD, FAR, FIRST, LARGE, Valley, are_final, is_piece, meet, valley};
 use super::bridge_sales::add_own_backlog;
@@ -15,24 +14,20 @@ use crate::rig::{LEDGER, Mesh};
 
 /// The wallets' three sends and three receives.
 const BLOCKS: u32 = 6;
+/// If the nodes agree within so many seconds, each wallet still has its first watch, which names blocks. Later ones name none.
+const SOON: u64 = 30;
+const IDLE: u64 = 130;
 
 /// A line of wallets. The ledger holds their blocks and has anchored none, and the far node says that it has a backlog.
-fn unsettled_valley() -> (Mesh, Vec<(usize, BlockId)>) {
+fn unsettled_valley(seconds_apart: u64) -> (Mesh, Vec<(usize, BlockId)>) {
     let Valley { mut mesh, sends, .. } = valley(CROWD, 1, LARGE);
     add_own_backlog(&mut mesh);
     mesh.is_settling = false;
     meet(&mut mesh, is_piece);
-    mesh.wait(30);
+    mesh.wait(seconds_apart);
     mesh.stop_meddling();
     mesh.within(300, |mesh| mesh[LEDGER].lattice().len() == mesh[FAR].lattice().len());
     mesh.wait(10);
-    (mesh, sends)
-}
-
-/// The same once every wallet has replaced its first watch by one that names no block.
-fn idle_unsettled_valley() -> (Mesh, Vec<(usize, BlockId)>) {
-    let (mut mesh, sends) = unsettled_valley();
-    mesh.wait(Timer::IdleQuery.period().as_secs());
     (mesh, sends)
 }
 
@@ -63,7 +58,7 @@ fn record_leaves(mesh: &mut Mesh) -> Rc<RefCell<Vec<usize>>> {
 
 #[test]
 fn a_wallet_gets_only_the_leaf_that_decides_all_its_blocks_and_before_the_backlog_is_over() {
-    let (mut mesh, sends) = unsettled_valley();
+    let (mut mesh, sends) = unsettled_valley(SOON);
     let leaves = record_leaves(&mut mesh);
     for blocks in (0..BLOCKS).rev() {
         anchor_all_but(&mut mesh, blocks);
@@ -76,7 +71,7 @@ fn a_wallet_gets_only_the_leaf_that_decides_all_its_blocks_and_before_the_backlo
 /// Eight wallets for each round trip would take 20 s.
 #[test]
 fn a_long_road_brings_a_crowd_s_leaves_at_its_own_rate() {
-    let (mut mesh, sends) = unsettled_valley();
+    let (mut mesh, sends) = unsettled_valley(SOON);
     mesh.limit_rate(FAR, FIRST, 20_000);
     mesh.delay(FAR, FIRST, Duration::from_secs(2));
     mesh.delay(FIRST, FAR, Duration::from_secs(2));
@@ -88,7 +83,7 @@ fn a_long_road_brings_a_crowd_s_leaves_at_its_own_rate() {
 /// The road is beyond the far node's own link, and the leaves take it over 20 s.
 #[test]
 fn a_payment_passes_the_leaves_that_wait_for_a_slow_road() {
-    let (mut mesh, sends) = unsettled_valley();
+    let (mut mesh, sends) = unsettled_valley(SOON);
     let (payer, stall) = (FIRST, FIRST + 5);
     mesh.limit_rate(FIRST + 1, FIRST + 2, 600);
     anchor_all_but(&mut mesh, 0);
@@ -101,7 +96,7 @@ fn a_payment_passes_the_leaves_that_wait_for_a_slow_road() {
 
 #[test]
 fn a_road_that_other_messages_keep_full_still_brings_the_leaves() {
-    let (mut mesh, sends) = idle_unsettled_valley();
+    let (mut mesh, sends) = unsettled_valley(IDLE);
     mesh.limit_rate(FAR, FIRST, 4_000);
     anchor_all_but(&mut mesh, 0);
     // Each report takes 7 KB of offers with it, so the queue never drains.
@@ -114,4 +109,15 @@ fn a_road_that_other_messages_keep_full_still_brings_the_leaves() {
     let leaves = record_leaves(&mut mesh);
     mesh.within(40, |_| leaves.borrow().len() == CROWD);
     mesh.within(120, |mesh| are_final(mesh, &sends));
+}
+
+/// Alone, each would take about 700 bytes in so small a tree.
+#[test]
+fn a_crowd_s_leaves_share_their_root_and_their_paths() {
+    let (mut mesh, sends) = unsettled_valley(IDLE);
+    let leaves = record_leaves(&mut mesh);
+    anchor_all_but(&mut mesh, 0);
+    mesh.within(10, |mesh| are_final(mesh, &sends));
+    let bytes: usize = leaves.borrow().iter().sum();
+    assert!(bytes < 350 * CROWD, "{bytes}");
 }
