@@ -175,3 +175,22 @@ fn an_end_that_is_awake_pings_all_its_idle_links_at_one_wake_up() {
     }
     assert!(busy_tenths.iter().all(|tenths| (10..=20).contains(tenths)), "{busy_tenths:?}");
 }
+
+/// After a power cut most phones have a neighbour that is still off.
+#[test]
+fn a_resting_end_probes_a_peer_that_has_never_answered_only_every_2_s() {
+    let mut rig = Rig::new(CLEAN, 0);
+    rig.ways[1].up = false;
+    let now = rig.clock(0);
+    rig.sides[0].hub.rest(now);
+    rig.run(5.0);
+    let mut probes = 0;
+    for _ in 0..200 {
+        let before = rig.ways[0].carried;
+        rig.run(0.1);
+        probes += usize::from(rig.ways[0].carried > before);
+    }
+    assert_eq!(probes, 10);
+    rig.set_up(true);
+    assert!(rig.until(5.0, Rig::is_up).is_some());
+}
