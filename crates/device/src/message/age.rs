@@ -103,6 +103,11 @@ pub(crate) enum Heads {
 }
 
 impl Challenge {
+    /// Whether its stamp is to say anything of some accounts.
+    pub(crate) fn names_askers(&self) -> bool {
+        !self.asks.is_empty() || !self.accounts.is_empty()
+    }
+
     /// What its asks cost an uplink, in askers. The digest of each comes back with the stamp.
     pub(crate) fn weight(&self) -> usize {
         self.askers().count() + 2 * self.asks.len()

@@ -11,8 +11,8 @@ use crate::message::age::{
     Ask, Batch, Challenge, Coverage, Digest, Heads, LONGEST_PATH, MOST_ASKERS, MOST_MERGED, Response,
 };
 
-/// So many of one child's challenges wait for this node's next.
-const CHALLENGES_A_CHILD: usize = 4;
+/// So many of one child's challenges wait for this node's next. A kiosk sends one in a second while a crowd's queries come.
+const CHALLENGES_A_CHILD: usize = 16;
 /// The askers that one key may name: at once, which is a whole catchment twice over, and then in a second, which is a fiftieth of an uplink.
 const ASKERS: (u32, u32) = (1 << 14, 24);
 
@@ -41,9 +41,9 @@ struct Round {
     peer: Peer,
     sent_at: Duration,
     challenge: Challenge,
-    /// This node's nonce, and then a challenge of each of these children, with whether that has asks.
+    /// This node's nonce, and then the digests of these challenges of its children.
     batch: Batch,
-    children: Vec<(Peer, bool)>,
+    children: Vec<(Peer, Challenge)>,
     /// The digest of the ask for the head queries that end here.
     own_ask: Option<Digest>,
     /// The checkpoint in its stamp, once that has come.
@@ -97,6 +97,7 @@ impl Age {
 
     pub fn link_down(&mut self, peer: Peer) {
         self.children.remove(&peer);
+        self.rounds.iter_mut().for_each(|round| round.children.retain(|(child, _)| *child != peer));
         self.leases.link_down(peer);
     }
 
@@ -115,9 +116,24 @@ impl Age {
     pub(super) fn hear_challenge(&mut self, peer: Peer, challenge: Challenge) {
         let waiting = self.children.entry(peer).or_default();
         if waiting.len() == CHALLENGES_A_CHILD {
-            waiting.pop_front();
+            // A later stamp does all that an earlier one would, except cover its askers.
+            let spare = waiting.iter().position(|it| !it.names_askers());
+            waiting.remove(spare.unwrap_or(0));
         }
         waiting.push_back(challenge);
+    }
+
+    /// Puts the children's unanswered asks back in the queue, since no stamp may come on the link that they left by. The children
+    /// would learn of that only from a later stamp, and every level of the tree would then ask again in turn.
+    fn take_back_asks(&mut self, old_upstream: Peer) {
+        let open = self.rounds.iter().rev().filter(|round| round.peer == old_upstream && round.checkpoint.is_none());
+        for (child, challenge) in open.flat_map(|round| round.children.iter().rev()).filter(|(_, it)| it.names_askers())
+        {
+            let waiting = self.children.entry(*child).or_default();
+            if waiting.len() < CHALLENGES_A_CHILD && !waiting.contains(challenge) {
+                waiting.push_front(challenge.clone());
+            }
+        }
     }
 
     /// All the children's challenges.
@@ -177,6 +193,9 @@ impl Age {
         accounts: Vec<(Address, u32)>,
         own_ask: Option<Ask>,
     ) -> Challenge {
+        if let Some((old, _)) = self.last_sent.filter(|(old, _)| *old != peer) {
+            self.take_back_asks(old);
+        }
         let mut nonce = Digest::default();
         self.nonces.fill(&mut nonce);
         let (mut batch, mut children) = (Batch(vec![nonce]), Vec::new());
@@ -184,7 +203,7 @@ impl Age {
         self.has_asked_last = own_ask.is_some();
         for (child, theirs) in self.merge_challenges(&mut asks) {
             batch.0.push(theirs.digest);
-            children.push((child, !theirs.asks.is_empty()));
+            children.push((child, theirs));
         }
         if asks.is_empty() && self.leases.has_unsent() {
             asks.push(Ask(self.leases.take_unsent()));
@@ -218,9 +237,10 @@ impl Age {
         let mut for_children = Vec::new();
         if path.len() < LONGEST_PATH {
             path.push(round.batch.clone());
-            for (&(child, has_asks), &digest) in round.children.iter().zip(&round.batch.0[1..]) {
-                let (path, coverage) = (path.clone(), if has_asks { coverage.clone() } else { None });
-                for_children.push((child, Response { digest, path, stamp, heads: Heads::Unknown, coverage }));
+            for (child, Challenge { digest, asks, .. }) in &round.children {
+                let (digest, path, coverage) =
+                    (*digest, path.clone(), if asks.is_empty() { None } else { coverage.clone() });
+                for_children.push((*child, Response { digest, path, stamp, heads: Heads::Unknown, coverage }));
             }
         }
         Some(Answered { sent_at: round.sent_at, heads, coverage, covered_at, for_children })
