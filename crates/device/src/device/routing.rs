@@ -75,6 +75,13 @@ impl<D: Disk> Device<D> {
 
     /// Passes queries on, the wallet's own among them.
     pub(crate) fn poll_relay(&mut self) {
+        let (is_starting_gateway, is_answering) = (self.is_starting_gateway(), self.cx.transport.router.answers());
+        self.cx.transport.relay.set_paused(is_starting_gateway);
+        for Arrived { peer, label, hops_left, query } in self.cx.transport.relay.follow_answering(is_answering) {
+            let bytes = query.bytes();
+            self.hear_query(peer, label, hops_left, query, bytes);
+            self.cx.clock.wake_after(Timer::NextSlice);
+        }
         let arrived = self.cx.transport.poll_relay(&mut self.cx.clock, self.node.role.network());
         for Arrived { peer, label, hops_left, query } in arrived {
             self.offer_query(peer, label, hops_left, query);
@@ -82,6 +89,18 @@ impl<D: Disk> Device<D> {
         }
         let messages = self.cx.transport.relay.take_messages();
         self.cx.send_all(messages);
+    }
+
+    /// Whether it is a gateway that has started with a crowd, and cannot answer yet. If it passed their queries on, the ledger's
+    /// reports would fill the uplink and keep out the checkpoints that it lacks.
+    fn is_starting_gateway(&self) -> bool {
+        let (router, clock) = (&self.cx.transport.router, &self.cx.clock);
+        let is_certified = self.node.full().is_some_and(|full| full.certificate().is_some());
+        let has_uplink = router.route().is_some_and(|route| route.links() == 1);
+        if !is_certified || !has_uplink || router.answers() || !self.cx.start_up.was_staggered() {
+            return false;
+        }
+        router.healed_at().is_some_and(|at| !clock.expired(Timer::StaleAge, at))
     }
 
     /// Handles a message of so many bytes.
@@ -104,9 +123,7 @@ impl<D: Disk> Device<D> {
             }
             Message::Query { label, hops_left, query } => {
                 self.cancel_query(peer, label);
-                if let Some(query) = self.offer_query(peer, label, hops_left, query) {
-                    self.cx.transport.relay.hear_query(peer, label, hops_left, query, bytes);
-                }
+                self.hear_query(peer, label, hops_left, query, bytes);
             }
             Message::Renewal(signer, renewal) => {
                 if self.cx.transport.relay.hear_renewal(
@@ -147,7 +164,8 @@ impl<D: Disk> Device<D> {
                 }
             }
             Message::Circuit(id, cell) => {
-                let can_end = self.node.full().is_some_and(|full| full.is_serving()) && !self.is_owner_closed();
+                let can_end =
+                    self.node.full().is_some_and(|full| full.can_end_circuits(&self.cx)) && !self.is_owner_closed();
                 self.circuits.switch.hear(&self.cx.clock, &self.cx.transport.router, peer, id, cell, can_end);
                 self.take_circuit_events();
             }
@@ -195,6 +213,12 @@ impl<D: Disk> Device<D> {
         }
         self.node.role.greet(&mut self.cx, peer, hello);
         self.tell_equivocation(peer);
+    }
+
+    fn hear_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>, bytes: usize) {
+        if let Some(query) = self.offer_query(peer, label, hops_left, query) {
+            self.cx.transport.relay.hear_query(peer, label, hops_left, query, bytes);
+        }
     }
 
     /// Lets the role take on a query. Returns it if its route does not end here.

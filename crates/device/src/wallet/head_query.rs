@@ -17,13 +17,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Hash};
-use kestrel_light::{Destination, Purpose, Query, Question, Report, Request, Way};
+use kestrel_light::{Destination, Purpose, Query, Question, Report, Request, Route, Way};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Peer, Timer};
 use kestrel_wallet::{Hearsay, Owner, View};
 
 use crate::node::any_role::AnyRole;
+use crate::start_up::NEAR_LINKS;
 use crate::wallet::head_shortcut::HeadShortcut;
 use crate::{Context, Node, Wallet};
 
@@ -37,6 +38,9 @@ pub(crate) struct HeadQueries {
     recent: VecDeque<Hash>,
     last: Option<Sent>,
     shortcut: HeadShortcut,
+    /// Since when her query has waited for a nearer node, and for how long it has in all.
+    put_off_since: Option<Duration>,
+    put_off_for: Duration,
     /// The best node that has answered.
     answered_by: Option<Destination>,
     /// The head that an uncertified node has named. That is only hearsay.
@@ -75,10 +79,21 @@ struct Sent {
     /// Where the route claimed to end.
     towards: Destination,
     way: Way,
+    /// How far the nearest kiosk was.
+    links_to_kiosk: Option<usize>,
     digest: Hash,
     /// How many queries towards such a node went before it, and how many of the last of those had no answer.
     repeats: u32,
     losses: u32,
+}
+
+impl Sent {
+    /// Whether it waits at a kiosk, and one at most half as far away has come in reach. The first kiosk to start gets the queries
+    /// of many villages, and all its answers would cross one road.
+    fn has_nearer_kiosk(&self, links: Option<usize>) -> bool {
+        let is_much_nearer = |(old, new): (usize, usize)| old > NEAR_LINKS && 2 * new <= old;
+        self.way == Way::Shortcut && self.links_to_kiosk.zip(links).is_some_and(is_much_nearer)
+    }
 }
 
 impl HeadQueries {
@@ -124,7 +139,8 @@ impl<D: Disk> Wallet<D> {
         self.count_early_answer(node, cx);
         self.flood_head_query(node, cx);
         let Some(account) = &self.account else { return };
-        cx.start_up.note_head_query(account.head_queries.shortcut.is_pending() && !account.owner.has_signed());
+        let is_waiting = account.head_queries.shortcut.is_pending() || account.head_queries.put_off_since.is_some();
+        cx.start_up.note_head_query(&cx.clock, is_waiting && !account.owner.has_signed());
     }
 
     /// Asks, if her route claims a better node than any that has answered, if her last query has been closed, or if
@@ -132,20 +148,33 @@ impl<D: Disk> Wallet<D> {
     fn ask_for_head_on_route(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         let Some(account) = &mut self.account else { return };
         let queries = &mut account.head_queries;
+        if let Some(since) = queries.put_off_since.take() {
+            queries.put_off_for += cx.clock.now() - since;
+        }
         if account.owner.has_signed() {
             return;
         }
         let shortcut = cx.transport.shortcuts.next_hop().and(cx.transport.shortcuts.route());
-        let has_kiosk = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
+        let links_to_kiosk = shortcut.filter(|shortcut| shortcut.destination.is_trusted()).map(Route::links);
+        let has_kiosk = links_to_kiosk.is_some();
         let has_backlog = node.role.wallet().is_some_and(|wallet| wallet.has_node_with_backlog(&cx.clock));
         let stands = cx.transport.relay.has_head_query();
         if queries.shortcut.review(&cx.clock, &cx.start_up, has_kiosk, stands, has_backlog) {
             queries.answered_by = Some(Destination::Certified);
         }
-        let Some(towards) = cx.transport.router.route().map(|route| route.destination) else { return };
+        let route = cx.transport.router.next_hop().and(cx.transport.router.route());
+        let Some(best) = cx.transport.best_node_in_reach() else { return };
+        cx.start_up.note_node_in_reach(&cx.clock, route);
+        let is_put_off = queries.lacks_answer_from(best) && cx.start_up.awaits_nearer_node(&cx.clock);
+        let Some(towards) = route.map(|route| route.destination) else {
+            if is_put_off {
+                queries.put_off_since = Some(cx.clock.now());
+            }
+            return;
+        };
         let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
         let is_wanted = queries.lacks_answer_from(towards) || !cx.transport.relay.has_head_query() || lacks_signature;
-        if cx.transport.router.next_hop().is_none() || !is_wanted {
+        if !is_wanted {
             return;
         }
         // The nearest node is about to give her a later block, and she would then ask a second time.
@@ -160,6 +189,10 @@ impl<D: Disk> Wallet<D> {
             let has_asked_ledger = queries.last.is_some_and(|last| last.towards == towards);
             way = queries.shortcut.way(has_kiosk && cx.start_up.is_in_crowd() && !has_asked_ledger);
         }
+        if is_put_off && way == Way::Route {
+            queries.put_off_since = Some(cx.clock.now());
+            return;
+        }
         let (mut repeats, mut losses) = (0, 0);
         if let Some(last) = queries.last.filter(|last| last.way == way) {
             if last.towards <= towards {
@@ -167,7 +200,7 @@ impl<D: Disk> Wallet<D> {
             }
             // The relay finds a way for an open query, whatever happens to the route meanwhile. But a node may have kept the
             // answer back for a block that she has got since.
-            let pause = if !cx.transport.relay.is_asking_for_head() {
+            let pause = if !cx.transport.relay.is_asking_for_head() || last.has_nearer_kiosk(links_to_kiosk) {
                 Timer::StaleQuery
             } else if last.held == held {
                 Timer::LostQuery
@@ -193,7 +226,7 @@ impl<D: Disk> Wallet<D> {
         let digest = query.digest(network);
         queries.recent.push_front(digest);
         queries.recent.truncate(RECENT_QUERIES);
-        queries.last = Some(Sent { at: cx.clock.now(), held, towards, way, digest, repeats, losses });
+        queries.last = Some(Sent { at: cx.clock.now(), held, towards, way, links_to_kiosk, digest, repeats, losses });
         queries.shortcut.note_asked(&cx.clock, way);
         cx.transport.relay.ask_for_head(&cx.clock, network, query);
     }
@@ -211,7 +244,7 @@ impl<D: Disk> Wallet<D> {
         let lacks_signature = account.owner.doubted_head(&*node.role.view()).is_some();
         let has_better_node = lacks_answer || lacks_signature && cx.transport.floor.better_node().is_some();
         let is_for_lost_chain = account.is_gathering && queries.lacks_answer_from(Destination::Certified);
-        if !has_better_node && !is_for_lost_chain {
+        if !has_better_node && !is_for_lost_chain || queries.put_off_since.is_some() {
             (queries.silent_since, queries.flood_due_at) = (None, None);
             return;
         }
@@ -362,7 +395,7 @@ impl<D: Disk> Wallet<D> {
             has_unanswered_route: claimed.is_some_and(|claimed| queries.lacks_answer_from(claimed)),
             is_catching_up: is_merging || cx.is_opening_circuit || lacks_claimed_head,
             awaits_callers: !cx.clock.reached(cx.callers_due_at),
-            held_back: queries.backed_off.saturating_sub(Timer::FloodJitter.period()),
+            held_back: queries.put_off_for + queries.backed_off.saturating_sub(Timer::FloodJitter.period()),
             has_unanswered_heartbeat: awaits_ledger && queries.lacks_answer_from(Destination::Ledger),
         }
     }

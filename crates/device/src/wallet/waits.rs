@@ -141,7 +141,7 @@ impl<D: Disk> Wallet<D> {
         }
         if readiness == Some(Readiness::Listening) || account.is_gathering {
             account.listened_at = Some(cx.clock.now());
-            cx.clock.wake_after(Timer::Awake);
+            cx.clock.wake_by(cx.clock.now() + cx.start_up.longest_sleep());
         }
         if let (Some(later), Some(wallet)) = (account.owner.later_block(), node.role.wallet_mut()) {
             wallet.seek_own_block(&cx.clock, later);
@@ -181,7 +181,8 @@ impl<D: Disk> Wallet<D> {
     pub(crate) fn notice_pause(&mut self, node: &Node<D>, cx: &mut Context<D>) {
         let Some(account) = &mut self.account else { return };
         let (now, Some(listened_at)) = (cx.clock.now(), account.listened_at) else { return };
-        if now - listened_at >= Timer::Paused.backoff(Timer::Hearsay, account.long_pauses) {
+        let longer_sleep = cx.start_up.longest_sleep() - Timer::Awake.period();
+        if now - listened_at >= longer_sleep + Timer::Paused.backoff(Timer::Hearsay, account.long_pauses) {
             account.long_pauses += 1;
             account.answered_since = None;
             return self.compare_again(node, cx);

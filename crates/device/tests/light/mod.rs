@@ -69,6 +69,7 @@ mod stamped_heads;
 mod stand_in_attacks;
 mod stand_in_disputes;
 mod standings;
+mod starting_catchment;
 mod starting_village;
 mod stopping_trade;
 mod stores_agree;

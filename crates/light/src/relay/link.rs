@@ -10,11 +10,13 @@ use kestrel_lattice::Address;
 use kestrel_sync::{Clock, Timer};
 
 use super::flow::Held;
+use crate::Way;
 
 /// So many of one neighbour's queries may be under way at once, and so many of those may want proofs. That bounds how long
 /// its queries can keep any other neighbour's waiting, here and at every device further on.
 ///
 /// Head queries have a window of their own. A node holds them for minutes during a merge, and they then fill no link.
+/// A kiosk holds a crowd's until one stamp answers them all, so each of those counts only for the time that it needs to get there.
 const WINDOW: usize = 256;
 const WINDOW_FOR_PROOFS: usize = 24;
 /// A link may have so many queries that can still get reports, and so many bytes of those that have had none.
@@ -37,6 +39,8 @@ pub(super) struct Link {
 
 struct Unanswered {
     since: Duration,
+    /// Until when it takes a place in the window.
+    counts_until: Duration,
     bytes: usize,
     wants_proofs: bool,
     is_head_query: bool,
@@ -95,7 +99,7 @@ impl Link {
         is_urgent: impl Fn(&Held) -> bool,
     ) -> Option<(u32, Held)> {
         let (mut for_heads, mut others, mut for_proofs) = (0, 0, 0);
-        for query in self.unanswered.values().filter(|it| clock.now() < it.since + Timer::LostQuery.period()) {
+        for query in self.unanswered.values().filter(|it| clock.now() < it.counts_until) {
             for_heads += usize::from(query.is_head_query);
             others += usize::from(!query.is_head_query);
             for_proofs += usize::from(query.wants_proofs);
@@ -109,7 +113,9 @@ impl Link {
         self.admitted.insert((clock.now(), label));
         let (since, bytes, wants_proofs) = (clock.now(), held.bytes, held.wants_proofs());
         let is_head_query = held.query.question.is_head_query();
-        self.unanswered.insert(label, Unanswered { since, bytes, wants_proofs, is_head_query });
+        let waits_at_kiosk = is_head_query && held.query.way == Way::Shortcut;
+        let counts_until = since + if waits_at_kiosk { Timer::QueryTimeout } else { Timer::LostQuery }.period();
+        self.unanswered.insert(label, Unanswered { since, counts_until, bytes, wants_proofs, is_head_query });
         Some((label, held))
     }
 
@@ -145,6 +151,11 @@ impl Link {
         if let Some(index) = self.queue.iter().position(|(queued, _)| *queued == label) {
             self.take_queued(index);
         }
+    }
+
+    pub fn take_queue(&mut self) -> VecDeque<(u32, Held)> {
+        self.held_bytes -= self.queue.iter().map(|(_, held)| held.bytes).sum::<usize>();
+        std::mem::take(&mut self.queue)
     }
 
     fn take_queued(&mut self, index: usize) {

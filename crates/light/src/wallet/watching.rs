@@ -148,6 +148,14 @@ impl LightWallet {
         needs_leaf && self.held().is_tip(id) && self.held().covered_since(id).is_none()
     }
 
+    /// Whether a watched block is the owner's, or a payment to her, and so is not only carried.
+    pub(super) fn concerns_owner(&self, id: &BlockId) -> bool {
+        id.account == self.me
+            || self.payments.get(id).is_some()
+            || self.is_only_heard_of(id)
+            || self.source_checks.awaits(id)
+    }
+
     fn urgency(&self, id: &BlockId) -> Urgency {
         // The owner cannot sign without this block, however settled the payment that it makes.
         if self.lacks_own(id) {

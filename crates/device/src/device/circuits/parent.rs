@@ -159,7 +159,8 @@ impl<D: Disk> Device<D> {
     fn depth(&self) -> u8 {
         match self.route() {
             Some(route)
-                if route.destination == Destination::Ledger && self.node.full().is_some_and(|it| it.is_serving()) =>
+                if route.destination == Destination::Ledger
+                    && self.node.full().is_some_and(|it| it.can_end_circuits(&self.cx)) =>
             {
                 route.links().try_into().unwrap_or(UNREACHABLE)
             }

@@ -19,6 +19,11 @@ const MOST_UNASKED_BLOCKS: u32 = 64;
 const MOST_SOURCES: usize = 4096;
 
 impl<D: Disk> Full<D> {
+    /// Whether circuits may end here. The feed and the stamps need no state tree, which takes seconds to build after a start.
+    pub fn can_end_circuits(&self, cx: &Context<D>) -> bool {
+        self.can_claim_caught_up() && !cx.storage_full
+    }
+
     /// Takes the blocks in a full node's request for a receipt. The gossip fetches whatever comes before them.
     pub(super) fn take_runs(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<(), Offence> {
         if evidence.runs.iter().any(|run| run.account != cx.address_of(peer)) {
