@@ -148,6 +148,7 @@ These twelve decisions shape everything else.
 | | [wait-at-a-stall](wait-at-a-stall.md) | Where a sale spends its time, and which pushes do not wait. |
 | | [sales-along-the-route](sales-along-the-route.md) | A sale goes straight to the gateway, which proves its finality to the till. |
 | | [catchment-start-and-relay](catchment-start-and-relay.md) | A power cut cost full nodes their relayed blocks and state roots. What the busiest relay carries. |
+| | [power-cut-waiting](power-cut-waiting.md) | After a power cut, far nodes are asked late, and a starting gateway keeps its queries off the uplink. |
 | | [uploading-gateway](uploading-gateway.md) | A gateway forwards a bundle as it arrives, and gets its checkpoints as bare heads. |
 | | [roll-ups](roll-ups.md) | One signature stands for an hour of checkpoints, which follow later. The merge with an anchored valley takes 473 s, and not 563. |
 | | [thin-uplink](thin-uplink.md) | The ledger pushes small deltas, several checkpoints at a time. |

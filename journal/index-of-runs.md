@@ -55,4 +55,5 @@ What was measured or checked, on the commit that each entry names. [Performance]
 - [A reading of the tests that changed after 22fac1b3](review-of-changed-tests-18.md)
 - [A reading of the tests that changed after 07bc53bf](review-of-changed-tests-19.md)
 - [A catchment after a shortage of cores, and with a patchy uplink](collapse-runs.md)
+- [A catchment after a power cut, before and after its waiting was made cheaper](power-cut-runs.md)
 - [Trade and settlement after the fixes of the worst losses](trade-after-the-worst-losses.md)

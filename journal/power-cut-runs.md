@@ -1,0 +1,35 @@
+# A catchment after a power cut
+
+These runs measure [the changes to how a catchment waits](power-cut-waiting.md). Times are in seconds from the last start until a phone can pay for good. Folders were in memory.
+
+## Before, at full size
+`catchment.py --phones 6667 --valley --limit 130 --warm --phases peak,power --seed 91001 --tally` on 16 cores, with the release build of 5875254e. Builds ran on the other cores. All 6,667 balances were right.
+
+| Limit | 50% | 90% | 99% | Last | Waited again |
+|---|---|---|---|---|---|
+| About 35 | 77 | 94 | 103 | 121 | 6,573 |
+
+| Until 90% were ready, % of the time of | Computing | Waiting for a core | On disk | Sending | Waiting for others |
+|---|---|---|---|---|---|
+| the gateway | 10.4 | 25.1 | 0 | 62.6 | 2 |
+| a full node | 5.4 | 19.3 | 0 | 2.2 | 73 |
+| a light wallet | 0.1 | 1.6 | 0 | 0.5 | 98 |
+
+The cores were 45% idle, and 2% in the busiest ten seconds. A road and the uplink were each full for at least ten seconds.
+Of the last 67 phones, 58 were in one village, whose kiosk was late and then withdrew its shortcut. They had no more work than others.
+
+## While the changes were made
+One run each of `catchment.py --phones 2500 --trunks 1 --strangers 397500 --elsewhere 226 --rate 1.5 --restart-rate 37.5 --limit 130 --warm --phases power --seed 91002 --tally`.
+All but the first are builds with no link-time optimisation, which need about half as much again of the processor. The machine's other cores were full of builds, and the same work took up to a fifth longer in one run than in another.
+**So these show the direction, and no single change's gain.** Every audit that ended found all balances right.
+
+| Changes | Cores | 50% | 90% | 99% | Last full node started | Hops of head queries on the route, a phone |
+|---|---|---|---|---|---|---|
+| None | 6 | 128 | Over 130 | 1,124 missed | 75 | 99 |
+| 1 to 4, with the first version of 2 | 6 | Over 130 | Over 130 | 2,182 missed | 88 | 53 |
+| 1 to 5, with that wait up to 60 s | 8 | 73 | 86 | 96 | 32 | 13 |
+| The same, and watches wait from the first distance | 8 | 45 | 63 | 74 | 18 | 17 |
+| 1 to 7 | 8 | 27 | 34 | 41 | 12 | 9 |
+| 1 to 9 | 8 | 54 | 64 | 77 | 25 | 18 |
+
+The time follows the start of the last full node, and that follows the processor time that is left over. In the last run the gateway took 33 s longer to replay its log than in the one before, though changes 8 and 9 act only after that.
