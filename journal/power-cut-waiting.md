@@ -62,3 +62,7 @@ Each has a test in `device/tests/light/starting_catchment.rs` or `link/tests/res
   If that node leaves meanwhile it is never asked, and she waits for it as long as for any silent route.
 - A false route in a starting village can put off signing for three minutes, and not two.
 - A carried block reaches a full node later by the same time, or when the stamp has come. Its payer and its payee deliver it at once, as before.
+
+## An open seed was dealt afresh
+Seed 5449078041564, the long line with a lying relay, settled after 534 s with these changes. At its limit a wallet's claims had not reached the ledger.
+The query that carried them left in the flush that signed them, at 212 s, so no wait of this entry held it. It went into the liar, as did her next try at 344 s. That is the open bug.
