@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId, Day};
 use kestrel_store::{ACTIVE_LOG, Disk, Error, File};
+use kestrel_wallet::date::Date;
 use kestrel_wallet::history::{Direction, Stage};
 use kestrel_wallet::note::{Note, RequestName, SignedNote};
 use kestrel_wallet::{LogEntry, Refusal, View};
@@ -22,9 +23,6 @@ use kestrel_wallet::{LogEntry, Refusal, View};
 use self::open::OpenRequests;
 pub use self::open::TillSale;
 use crate::{Context, Node, Wallet};
-
-/// A calendar that is so far behind the ledger's has been reset, as by a flat battery.
-const RESET_CLOCK_MINUTES: u32 = 7 * 24 * 60;
 
 /// A request looks at so many of the payments that came before it, since a customer may have paid early.
 const EARLIER_INCOMES: usize = 50;
@@ -260,6 +258,11 @@ impl<D: Disk> Wallet<D> {
         cx.has_news = true;
     }
 
+    /// The time by which her trade is dated, if the device has been told any.
+    fn minute(&self, node: &Node<D>) -> Option<u32> {
+        Some(Date::of(self.calendar.minute?, node.state_root().map(|root| root.minute), None).minute)
+    }
+
     /// Gives an arrival to those of these sends that are new to this disk.
     pub(crate) fn note_arrivals(&mut self, node: &Node<D>, sends: &[BlockId]) {
         if sends.is_empty() {
@@ -267,13 +270,7 @@ impl<D: Disk> Wallet<D> {
         }
         let is_catching_up = !self.requests.was_ready || !self.may_sign(node);
         // A clock that has been reset must not date a late sale before the end.
-        let mut minute = self.calendar.minute.max(node.end_of_selling());
-        // Nor may it date one days before a state root that she holds already.
-        if let (Some(own), Some(root)) = (minute, node.state_root())
-            && own.saturating_add(RESET_CLOCK_MINUTES) < root.minute
-        {
-            minute = Some(root.minute);
-        }
+        let minute = self.minute(node).max(node.end_of_selling());
         if let Some(account) = &mut self.account {
             account.owner.note_arrivals(&*node.role.view(), sends, minute, is_catching_up);
         }

@@ -30,7 +30,7 @@ impl<D: Disk> Wallet<D> {
             sends.iter().filter_map(|send| self.shown_before(node, send, request)).filter(|it| it.screen != screen);
         let earlier = others.min_by_key(|served| served.was_risky);
         let record = match earlier {
-            None => Served { screen, minute: self.calendar.minute, was_risky: is_risky },
+            None => Served { screen, minute: self.minute(node), was_risky: is_risky },
             Some(earlier) if is_risky => earlier,
             // The owner decides now, so a screen that still shows "Risky" must not turn green.
             Some(earlier) => Served { screen: UNKNOWN_SCREEN.screen, ..earlier },
