@@ -48,7 +48,10 @@ def prepare(binary: str, args: argparse.Namespace, folder: Path) -> None:
     rig.forge(binary, trace, folder, [GATEWAY, WALLET], ["--settled-all"], [GATEWAY])
     trace.unlink()
     ledger = rig.Node(binary, folder, folder / "ledger", "ledger", "ledger")
-    gateway, wallet = rig.Node(binary, folder, folder / "all", GATEWAY), rig.Node(binary, folder, folder / "light", WALLET)
+    gateway, wallet = (
+        rig.Node(binary, folder, folder / "all", GATEWAY),
+        rig.Node(binary, folder, folder / "light", WALLET),
+    )
     gateway.flags += ["--ledger", f"{rig.HOST}:{ledger.port}"]
     wallet.flags += ["--light", "--peer", f"{rig.HOST}:{gateway.port}"]
     try:

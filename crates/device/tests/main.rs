@@ -15,6 +15,7 @@ mod light_beliefs;
 mod merge;
 mod notes;
 mod notice;
+mod overlapping_syncs;
 mod own_chain;
 mod paid_ahead;
 mod paid_once;

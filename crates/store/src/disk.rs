@@ -52,6 +52,9 @@ pub trait File {
         4096
     }
 
+    /// Lets the disk begin on the next [`File::sync`], so that other files can be synced meanwhile. It promises nothing.
+    fn begin_sync(&mut self) {}
+
     /// Makes all of it durable. After an error nothing is known about what is, so the caller must stop.
     fn sync(&mut self) -> io::Result<()>;
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
 
 use memmap2::{Mmap, MmapOptions};
 use rustix::fs::{FlockOperation, flock};
@@ -21,6 +22,8 @@ const EIO: i32 = 5;
 pub struct Folder {
     path: PathBuf,
     directory: fs::File,
+    /// Whether every name is known to be durable. The last run may have stopped before it synced one.
+    are_names_synced: bool,
 }
 
 impl Folder {
@@ -28,7 +31,7 @@ impl Folder {
     pub fn lock(path: &Path) -> Result<Self, Error> {
         let directory = fs::File::open(path)?;
         match flock(&directory, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => Ok(Self { path: path.into(), directory }),
+            Ok(()) => Ok(Self { path: path.into(), directory, are_names_synced: false }),
             Err(Errno::WOULDBLOCK) => Err(Error::InUse),
             Err(error) => Err(Error::Disk(error.into())),
         }
@@ -44,6 +47,12 @@ impl Folder {
             fs::File::open(folder.join(".."))?.sync_all()?;
         }
         Self::lock(path)
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        let synced = self.directory.sync_all();
+        self.are_names_synced = synced.is_ok();
+        synced
     }
 }
 
@@ -68,16 +77,19 @@ impl Disk for Folder {
 
     fn open(&mut self, name: &str) -> io::Result<MappedFile> {
         let path = self.path.join(name);
+        self.are_names_synced &= path.exists();
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        self.directory.sync_all()?;
+        if !self.are_names_synced {
+            self.sync_names()?;
+        }
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
         let map = map(&file, len)?;
         let copy = copy_if_unreadable(&file, &map, len)?;
         if copy.is_some() {
             tracing::error!(file = name, "the disk cannot read part of a file, which is taken for damaged");
         }
-        let mut file =
-            MappedFile { map, copy, file: Some(file), path, len, synced_len: 0, unsynced: len, behind: None };
+        let (file, behind, begun) = (Some(file), None, None);
+        let mut file = MappedFile { map, copy, file, path, len, synced_len: 0, unsynced: len, behind, begun };
         // Only a log can have been left with much that is unsynced, and a start opens hundreds of other files.
         if name.ends_with(".log") {
             file.write_behind();
@@ -87,7 +99,7 @@ impl Disk for Folder {
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))?;
-        self.directory.sync_all()
+        self.sync_names()
     }
 
     fn overwrite(&mut self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
@@ -97,7 +109,7 @@ impl Disk for Folder {
     }
 
     fn remove(&mut self, name: &str) {
-        _ = fs::remove_file(self.path.join(name)).and_then(|()| self.directory.sync_all());
+        _ = fs::remove_file(self.path.join(name)).and_then(|()| self.sync_names());
     }
 }
 
@@ -113,7 +125,9 @@ pub struct MappedFile {
     synced_len: usize,
     /// The bytes since the last sync began, on either thread.
     unsynced: usize,
-    behind: Option<std::thread::JoinHandle<io::Result<()>>>,
+    behind: Option<JoinHandle<io::Result<()>>>,
+    /// The thread of [`File::begin_sync`], and the length that it makes durable.
+    begun: Option<(JoinHandle<io::Result<()>>, usize)>,
 }
 
 impl MappedFile {
@@ -128,6 +142,22 @@ impl MappedFile {
         for (at, chunk) in (self.synced_len as u64..).step_by(16 * PAGE).zip(chunks) {
             _ = self.file().write_all_at(&Vec::from(chunk), at);
         }
+    }
+
+    /// Takes the result of a sync that began at this length.
+    fn note_sync(&mut self, synced: io::Result<()>, len: usize) -> io::Result<()> {
+        match synced {
+            Ok(()) => self.synced_len = len,
+            Err(_) => self.write_again(),
+        }
+        synced
+    }
+
+    /// Waits for a sync that has been begun, and says whether there was one.
+    fn finish_sync(&mut self) -> io::Result<bool> {
+        let Some((thread, len)) = self.begun.take() else { return Ok(false) };
+        self.note_sync(thread.join().expect("a system call does not panic"), len)?;
+        Ok(true)
     }
 
     fn write_behind(&mut self) {
@@ -163,6 +193,7 @@ impl File for MappedFile {
     }
 
     fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.finish_sync()?;
         self.len = len.min(self.len);
         self.synced_len = self.synced_len.min(self.len);
         self.file().set_len(self.len as u64)?;
@@ -185,14 +216,21 @@ impl File for MappedFile {
         rustix::param::page_size()
     }
 
+    /// With no thread or descriptor to spare, [`File::sync`] does all the work.
+    fn begin_sync(&mut self) {
+        if self.begun.is_none() {
+            let thread =
+                self.file().try_clone().and_then(|file| std::thread::Builder::new().spawn(move || file.sync_data()));
+            self.begun = thread.ok().map(|thread| (thread, self.len));
+        }
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         self.unsynced = 0;
-        if let Err(error) = self.file().sync_data() {
-            self.write_again();
-            return Err(error);
+        if self.finish_sync()? && self.synced_len == self.len {
+            return Ok(());
         }
-        self.synced_len = self.len;
-        Ok(())
+        self.note_sync(self.file().sync_data(), self.len)
     }
 }
 

@@ -98,6 +98,13 @@ impl<F: File> RecordLog<F> {
         self.file.append(&bytes)
     }
 
+    /// See [`File::begin_sync`].
+    pub fn begin_sync(&mut self) {
+        if self.synced_len < self.file.bytes().len() {
+            self.file.begin_sync();
+        }
+    }
+
     /// Makes every record durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
         if self.synced_len < self.file.bytes().len() {

@@ -168,6 +168,11 @@ impl<T: Serialize + DeserializeOwned, F: File> ListFile<T, F> {
         outcome(self.log(disk).and_then(|log| log.append(records).map_err(ReplaceError::Harmless)))
     }
 
+    /// See [`File::begin_sync`].
+    pub fn begin_sync(&mut self) {
+        self.log.iter_mut().for_each(RecordLog::begin_sync);
+    }
+
     /// Makes every record durable.
     pub fn sync(&mut self) -> io::Result<()> {
         self.log.as_mut().map_or(Ok(()), RecordLog::sync)

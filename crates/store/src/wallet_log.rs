@@ -113,6 +113,24 @@ impl<F: File> WalletLog<F> {
         Ok(())
     }
 
+    /// The numbers of the entries that have been written since the last sync.
+    pub fn unsynced(&self) -> Range<u32> {
+        self.synced..self.written
+    }
+
+    /// [`File::begin_sync`], for [`WalletLog::sync`].
+    pub fn begin_sync(&mut self) {
+        self.copy_to_later_page();
+        self.begin_sync_without_copies();
+    }
+
+    /// The same for [`WalletLog::sync_without_copies`].
+    pub fn begin_sync_without_copies(&mut self) {
+        if self.synced < self.written {
+            self.file.begin_sync();
+        }
+    }
+
     /// Makes every entry durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
         if self.synced == self.written && self.on_one_page.is_empty() {
@@ -122,7 +140,7 @@ impl<F: File> WalletLog<F> {
         self.sync_without_copies()
     }
 
-    /// The same, but the fourth copies, which take a page, are left to the next [`WalletLog::sync`].
+    /// Like [`WalletLog::sync`], but the fourth copies, which take a page, are left to the next of those.
     pub fn sync_without_copies(&mut self) -> io::Result<()> {
         self.synced = self.written;
         self.file.sync()

@@ -3,6 +3,7 @@
 //! The order of writes matters:
 //! - A block's past is synced before its entry is written, and the entry before the block enters the role's log. So no power
 //!   cut leaves a payment without its idempotency key.
+//! - The guard names a block only once its entry is synced, or together with a copy of the entries that are not.
 //! - Unanchored blocks that came back from peers are entered before the next one that the owner signs. So this log by itself
 //!   always leads back to an anchored block.
 //! - A payment is called saved only once its `Saved` entry is synced. On a full disk the receipt waits in memory.

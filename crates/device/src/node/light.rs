@@ -290,6 +290,10 @@ impl<D: Disk> Role<D> for Light<D> {
         cx.note_write(written);
     }
 
+    fn begin_sync(&mut self) {
+        self.log.begin_sync();
+    }
+
     fn sync(&mut self, cx: &mut Context<D>) {
         cx.note_sync(self.log.sync());
         self.needs_sync &= !cx.is_sound();

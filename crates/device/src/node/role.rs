@@ -60,6 +60,14 @@ pub(crate) trait Role<D: Disk> {
     /// Writes what it has taken in. Every block that the owner has signed is durable in her wallet log by then.
     fn write(&mut self, cx: &mut Context<D>);
 
+    /// See [`kestrel_store::File::begin_sync`].
+    fn begin_sync(&mut self);
+
+    /// Whether it wants a sync for the sake of a block of the owner's. No message waits for that, since the wallet log has the block.
+    fn has_unsynced_own_block(&self) -> bool {
+        false
+    }
+
     /// Makes durable all that it has written.
     fn sync(&mut self, cx: &mut Context<D>);
 

@@ -151,8 +151,34 @@ impl<D: Disk> Wallet<D> {
     /// Makes durable all the blocks held, and says whether that worked.
     pub fn keep_all(&mut self, node: &mut Node<D>, cx: &mut Context<D>) -> bool {
         self.commit(node, cx);
+        // A note costs no time of its own beside the role's log.
+        self.notes.begin_sync();
         node.role.sync(cx);
+        self.notes.sync(cx);
         cx.is_sound()
+    }
+
+    /// Whether [`Wallet::sync_rest`] has anything to do.
+    pub(crate) fn has_rest_to_sync(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        self.has_new_block(node, cx)
+            || self.notes.is_sync_due(&cx.clock, |send| node.role.view().payment(send).is_some())
+    }
+
+    /// Makes durable, all at once, what no message waits for and a client's answer may: the notes, and after a new block of
+    /// the owner's, the role's log and the rest of the guard. None of the three depends on another.
+    pub(crate) fn sync_rest(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        if self.has_new_block(node, cx) {
+            self.commit(node, cx);
+            node.role.begin_sync();
+            self.notes.begin_sync();
+            self.complete_guard();
+            node.role.sync(cx);
+        }
+        self.notes.sync(cx);
+    }
+
+    fn has_new_block(&self, node: &Node<D>, cx: &Context<D>) -> bool {
+        self.is_guard_incomplete() || node.role.has_unsynced_own_block() && !cx.storage_full
     }
 
     /// Makes durable all that it calls final. Call it, and then flush, before telling a client any verdict or balance.
@@ -167,13 +193,15 @@ impl<D: Disk> Wallet<D> {
             // The ledger's checkpoints are durable in its database before they count.
             return !node.role.has_owner();
         }
-        self.guard_finality(node)
+        // After a failed sync the guard may have the only copy of the wallet log's last entries.
+        cx.failure.is_none() && self.guard_finality(node)
     }
 
     /// Writes the role's log, once every block in it that was signed here is durable in the wallet log.
     pub(crate) fn commit(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         self.sync_signed(cx);
         if cx.failure.is_none() {
+            self.account.iter_mut().for_each(Account::begin_sync_of_saved);
             node.role.write(cx);
             if cx.storage_full {
                 self.mark_unsaved_news(node, cx);
@@ -182,6 +210,7 @@ impl<D: Disk> Wallet<D> {
     }
 
     pub(crate) fn sync_signed(&mut self, cx: &mut Context<D>) {
+        self.guard_beside_wallet_log(cx);
         if let Some(account) = &mut self.account {
             cx.note_sync(account.sync_signed());
         }

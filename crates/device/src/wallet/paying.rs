@@ -17,6 +17,7 @@ use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Vi
 use crate::node::full::Full;
 use crate::node::role::NewPayments;
 use crate::wallet::finality::EarlierFinality;
+use crate::wallet::guard::LatestEntries;
 use crate::wallet::head_query::HeadQueries;
 use crate::{Action, Context, Node, Wallet};
 
@@ -45,7 +46,8 @@ pub(crate) struct Account<F> {
     /// How often a pause has made such a wait begin again, since she was last ready.
     pub long_pauses: u32,
     pub log: WalletLog<F>,
-    last_signed: Option<BlockId>,
+    /// What the guard may carry while the log is being synced.
+    pub latest: LatestEntries,
     /// Whether a block has been signed, or a send accepted for a batch, since the log was last synced.
     pub has_signed: bool,
     /// The same for a payment that has become saved.
@@ -64,14 +66,27 @@ impl<F: File> Account<F> {
 
     /// Writes an entry, and lets the owner record it.
     pub fn write(&mut self, network: &Network, entry: LogEntry) -> io::Result<()> {
-        self.log.write(&entry)?;
+        self.append(&entry)?;
         self.owner.record(network, entry);
+        Ok(())
+    }
+
+    fn append(&mut self, entry: &LogEntry) -> io::Result<()> {
+        self.log.write(entry)?;
+        self.latest.push(self.owner.last_logged(), entry);
         Ok(())
     }
 
     /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
     pub fn sync_signed(&mut self) -> io::Result<()> {
         if self.has_signed { self.sync() } else { Ok(()) }
+    }
+
+    /// Lets [`Account::sync_saved`] overlap the other syncs of a flush.
+    pub fn begin_sync_of_saved(&mut self) {
+        if self.has_saved {
+            self.log.begin_sync_without_copies();
+        }
     }
 
     /// No client hears that a payment is saved while a power cut could take that back.
@@ -373,7 +388,7 @@ impl<D: Disk> Wallet<D> {
             owner.note_losses(full.settled_losses());
             owner.note_unsettled(full.unsettled_payments());
         }
-        let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
+        let (head_queries, reported, has_signed, unsent) = Default::default();
         let synced_head = node.role.view().last_block();
         self.account = Some(Account {
             names: NameIndex::new(owner.name_key()),
@@ -387,8 +402,8 @@ impl<D: Disk> Wallet<D> {
             is_gathering: false,
             listened_at: None,
             long_pauses: 0,
+            latest: LatestEntries::after(log.unsynced().end),
             log,
-            last_signed,
             has_signed,
             has_saved: false,
             unlogged_receipts: BTreeMap::new(),
@@ -559,7 +574,8 @@ impl<D: Disk> Wallet<D> {
         if self.is_guard_unwritable() {
             return Err(Refusal::StorageFull);
         }
-        let last = self.account.as_ref().and_then(|account| account.last_signed);
+        // The past of a block in the wallet log was synced before it.
+        let last = self.owner().and_then(Owner::last_logged);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
         if !extends_last && !node.role.is_durable() {
             self.keep_all(node, cx);
@@ -575,7 +591,7 @@ impl<D: Disk> Wallet<D> {
                 return Err(Refusal::StorageFull);
             }
         }
-        (account.last_signed, account.has_signed, cx.has_news) = (Some(id), true, true);
+        (account.has_signed, cx.has_news) = (true, true);
         Ok(id)
     }
 
@@ -608,7 +624,7 @@ impl<D: Disk> Wallet<D> {
     pub(crate) fn record_saved(&mut self, node: &Node<D>, cx: &mut Context<D>, entry: LogEntry) -> bool {
         let LogEntry::Saved { id, witness, .. } = entry else { unreachable!("no other entry saves a payment") };
         let account = self.account.as_mut().expect("only an owner has payments");
-        if account.log.write(&entry).is_err() {
+        if account.append(&entry).is_err() {
             account.unlogged_receipts.insert(id, witness);
             cx.clock.wake_after(Timer::Retry);
             return false;

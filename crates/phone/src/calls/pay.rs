@@ -89,6 +89,14 @@ pub struct Payment {
     pub payee_unchecked: Option<bool>,
 }
 
+impl Payment {
+    /// One that is provisional and unopposed says nothing of any checkpoint, and need not wait for those to be synced.
+    fn may_rest_on_finality(&self) -> bool {
+        let is_rejected = |verdict| !matches!(verdict, Verdict::Applied | Verdict::Waiting);
+        self.is_final || self.disputed || is_rejected(self.verdict) || is_rejected(self.shown)
+    }
+}
+
 impl Phone {
     /// Pays from the owner's account, or returns the payment that this order's key has signed before.
     ///
@@ -105,12 +113,21 @@ impl Phone {
         };
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
-        let pay = move |device: &mut Device<Folder>| {
+        let sign = move |device: &mut Device<Folder>| {
             let is_repeat = already_paid(device, &order, request)?.is_some();
             let id = device.pay_request(&order, earlier, request)?;
             send_note(device, Note { send: id, payee: order.to, request, time, words });
             let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
             Ok((id, payment, payee_unchecked(device, &order)))
+        };
+        let pay = move |device: &mut Device<Folder>| {
+            let paid = sign(device);
+            match &paid {
+                Ok((_, Ok(payment), _)) if !payment.may_rest_on_finality() => {}
+                Err(Refusal::Checking | Refusal::CheckingPayee | Refusal::UncheckedPayee) => {}
+                _ => _ = device.keep_final(),
+            }
+            paid
         };
         let (began, mut is_reviewed) = (Stopwatch::start(), false);
         let (id, payment, payee_unchecked) = loop {
@@ -135,8 +152,12 @@ impl Phone {
         };
         let mut payment = payment?;
         if payment.saved != Some(true) {
-            await_witness(saved, id).await;
-            payment = self.describe_signed(id).await?;
+            // Asking the device again would wait for whatever it syncs next.
+            if await_witness(saved, id).await {
+                payment.saved = Some(true);
+            } else {
+                payment = self.describe_signed(id).await?;
+            }
         }
         Ok(Payment { payee_unchecked, ..payment })
     }

@@ -183,6 +183,11 @@ impl<F: File> Log<F> {
         }
     }
 
+    /// See [`File::begin_sync`].
+    pub fn begin_sync(&mut self) {
+        self.active.begin_sync();
+    }
+
     /// Makes all that was written durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
         self.active.sync()

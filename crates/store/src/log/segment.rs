@@ -196,6 +196,12 @@ impl<F: File> Segment<F> {
         Ok(())
     }
 
+    pub fn begin_sync(&mut self) {
+        if self.synced < self.written {
+            self.file.begin_sync();
+        }
+    }
+
     pub fn sync(&mut self) -> io::Result<()> {
         if self.synced < self.written {
             self.file.sync()?;

@@ -97,6 +97,7 @@ pub(crate) struct Full<D: Disk> {
     durable_finality: Option<(Hash, u32)>,
     /// The log has a block of the owner's that may not be durable there. Tools read only the log.
     must_sync: bool,
+    has_unsynced_own_block: bool,
     /// How many blocks it had at the last of those syncs, or at its start.
     len_at_periodic_sync: u32,
     /// The lattice's revisions when the owner's page was last durable.
@@ -267,6 +268,7 @@ impl<D: Disk> Full<D> {
             written_finality,
             durable_finality: None,
             must_sync: false,
+            has_unsynced_own_block: false,
             len_at_periodic_sync: lattice.len(),
             shown_revisions: 0,
             counted: (lattice.last_checkpoint().0, None),
@@ -324,7 +326,7 @@ impl<D: Disk> Full<D> {
             RunSource::Neighbour if last.0 >= known => self.gossip.announce(last, None),
             _ => {}
         }
-        self.must_sync |= source == RunSource::WalletLog;
+        self.has_unsynced_own_block |= source == RunSource::WalletLog;
         true
     }
 
@@ -549,6 +551,17 @@ impl<D: Disk> Role<D> for Full<D> {
         cx.note_write(written.and(stand_in));
     }
 
+    fn begin_sync(&mut self) {
+        self.lattice.store_mut().begin_sync();
+        if let Some(stand_in) = &mut self.stand_in {
+            stand_in.light.begin_sync();
+        }
+    }
+
+    fn has_unsynced_own_block(&self) -> bool {
+        self.has_unsynced_own_block
+    }
+
     fn sync(&mut self, cx: &mut Context<D>) {
         cx.note_sync(self.lattice.store_mut().sync());
         self.durable_finality = Some(self.written_finality);
@@ -556,7 +569,7 @@ impl<D: Disk> Role<D> for Full<D> {
             stand_in.light.sync(cx);
         }
         if cx.is_sound() {
-            (self.durable_len, self.must_sync) = (self.lattice.len(), false);
+            (self.durable_len, self.must_sync, self.has_unsynced_own_block) = (self.lattice.len(), false, false);
         }
     }
 

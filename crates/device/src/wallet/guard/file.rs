@@ -1,4 +1,4 @@
-//! The guard's file: one sector with a checksummed [`Record`], and then the [`Receives`] that lead up to its block, and the
+//! The guard's file: one sector with a checksummed [`Record`] and perhaps a [`Redo`], and then the [`Receives`] that lead up to its block, and the
 //! sends of the owner's batch.
 //!
 //! It is overwritten in place, so a full disk can still take the record. The receives need no checksum, since their hashes
@@ -11,6 +11,7 @@ use kestrel_store::{Disk, File};
 use kestrel_wallet::View;
 use serde::{Deserialize, Serialize};
 
+use super::redo::Redo;
 use super::shown::{Finality, Names, Waivers};
 
 const RECORD_BYTES: usize = 512;
@@ -95,12 +96,27 @@ pub(super) fn decode(network: &Network, owner: Address, bytes: &[u8]) -> Option<
     if let Some(block) = decode_format_9(network, owner, bytes) {
         return Some((Record { block: Some(block).filter(|it| it.seq > 0), ..Record::default() }, Receives::default()));
     }
-    let (sector, receives) = bytes.split_at_checked(RECORD_BYTES)?;
-    let (checksum, record) = sector.split_first_chunk()?;
-    if network.subject(record) != Hash(*checksum) {
-        return None;
-    }
-    Some((postcard::from_bytes(record).ok()?, postcard::from_bytes(receives).unwrap_or_default()))
+    let record = postcard::from_bytes(checked_sector(network, bytes)?).ok()?;
+    Some((record, postcard::from_bytes(&bytes[RECORD_BYTES..]).unwrap_or_default()))
+}
+
+/// None unless the last write was made beside a sync of the wallet log. Otherwise zeros follow the record.
+pub(super) fn decode_redo(network: &Network, bytes: &[u8]) -> Option<Redo> {
+    postcard::from_bytes::<(Record, Option<Redo>)>(checked_sector(network, bytes)?).ok()?.1
+}
+
+fn checked_sector<'a>(network: &Network, bytes: &'a [u8]) -> Option<&'a [u8]> {
+    let (checksum, body) = bytes.get(..RECORD_BYTES)?.split_first_chunk()?;
+    if network.subject(body) == Hash(*checksum) { Some(body) } else { None }
+}
+
+/// None if they do not fit in one sector, which is all that a disk writes atomically.
+pub(super) fn sector(network: &Network, record: &Record, redo: Option<&Redo>) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; RECORD_BYTES];
+    let (checksum, body) = bytes.split_at_mut(size_of::<Hash>());
+    postcard::to_slice(&(record, redo), body).ok()?;
+    checksum.copy_from_slice(&network.subject(body).0);
+    Some(bytes)
 }
 
 /// That had only the last block's sequence number and hash, and then their checksum.
@@ -125,12 +141,9 @@ impl<D: Disk> GuardFile<D> {
         Ok((Self { disk, name, len: bytes.len() }, bytes))
     }
 
-    /// Writes durably. With no `receives`, those in the file stay.
-    pub fn write(&mut self, network: &Network, record: &Record, receives: Option<&Receives>) -> io::Result<()> {
-        let mut bytes = vec![0; RECORD_BYTES];
-        let (checksum, body) = bytes.split_at_mut(size_of::<Hash>());
-        postcard::to_slice(record, body).expect("a record is far smaller than a sector");
-        checksum.copy_from_slice(&network.subject(body).0);
+    /// Writes a [`sector`] durably. With no `receives`, those in the file stay.
+    pub fn write(&mut self, sector: Vec<u8>, receives: Option<&Receives>) -> io::Result<()> {
+        let mut bytes = sector;
         self.grow_to(RECORD_BYTES)?;
         if let Some(receives) = receives {
             bytes.extend(postcard::to_allocvec(receives).expect("a vector has room"));

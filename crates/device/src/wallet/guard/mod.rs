@@ -8,29 +8,37 @@
 //! Only the finality serial never falls. The folder's is raised to it, so that every earlier backup stays below.
 
 mod file;
+mod redo;
 mod shown;
 
 use std::collections::BTreeSet;
 use std::io;
 
 use kestrel_lattice::{BlockId, Hash, Network, Run};
-use kestrel_store::Disk;
+use kestrel_store::{Disk, Written};
 use kestrel_sync::Timer;
-use kestrel_wallet::{LogEntry, Readiness, RunSource};
+use kestrel_wallet::{LogEntry, Owner, Readiness, RunSource};
 
 pub use self::file::guard_file;
 use self::file::{GuardFile, Receives, Record};
+pub(crate) use self::redo::LatestEntries;
+use self::redo::Redo;
 use self::shown::{Finality, Shown};
 use crate::wallet::advising::LostSales;
 use crate::{Context, Node, Wallet};
 
 pub(crate) struct Guard<D> {
     file: GuardFile<D>,
+    network: Network,
     record: Record,
     receives: Receives,
     /// The record of the last write that worked.
     written: Record,
-    /// Whether one has failed since, and may have torn the file.
+    /// Whether the file still has a [`Redo`] that the wallet log no longer needs, or lacks the latest receives.
+    is_incomplete: bool,
+    /// One for which the wallet log had no room at the start. It stays for the next start, unless she signs.
+    unlogged: Option<Redo>,
+    /// Whether a write has failed since the last one, and may have torn the file.
     is_unwritable: bool,
     /// The last block of the wallet log that has been compared with the record's.
     logged: Option<BlockId>,
@@ -50,16 +58,25 @@ impl<D: Disk> Wallet<D> {
         disk: D,
         others: &[Vec<u8>],
     ) -> io::Result<()> {
-        let Some(owner) = self.owner() else { return Ok(()) };
-        let (network, logged) = (node.role.network().clone(), owner.last_logged());
-        let (mut file, bytes) = GuardFile::open(disk, &owner.address())?;
+        let Some(address) = self.owner().map(Owner::address) else { return Ok(()) };
+        let network = node.role.network().clone();
+        let (mut file, bytes) = GuardFile::open(disk, &address)?;
+        let (mut unlogged, mut has_redo) = (None, false);
+        for redo in others.iter().chain([&bytes]).filter_map(|bytes| file::decode_redo(&network, bytes)) {
+            has_redo = true;
+            if self.redo(node, cx, &redo)? == Written::NoRoom {
+                unlogged = Some(redo);
+            }
+        }
+        let owner = self.owner().expect("it was just read");
+        let logged = owner.last_logged();
         let (mut record, mut receives) = merge(&network, owner.address(), &bytes, others);
         let lost_batch = Vec::from_iter(receives.batch.iter().copied().filter(|send| !owner.batch().contains(send)));
         let unclaimed =
             Vec::from_iter(lost_batch.iter().copied().filter(|send| owner.own_claims().rank(send).is_none()));
-        // The last run may have stopped between writing the wallet log and the guard.
+        // The last run may have stopped between writing the wallet log and the guard, or before it wrote the receives.
         if let Some(logged) = logged
-            && self.is_logged_after(node, cx, logged, record.block)?
+            && (has_redo && record.block == Some(logged) || self.is_logged_after(node, cx, logged, record.block)?)
         {
             record.block = Some(logged);
             receives.end_in(&*node.role.view(), logged);
@@ -70,7 +87,7 @@ impl<D: Disk> Wallet<D> {
             record.names = Default::default();
         }
         record.names.follow(&network, in_folder.winners);
-        file.write(&network, &record, Some(&receives))?;
+        file.write(sector_of(&network, &record, unlogged.as_ref()), Some(&receives))?;
 
         if let (Some(block), Some(account)) = (record.block, &mut self.account)
             && record.block != logged
@@ -79,8 +96,19 @@ impl<D: Disk> Wallet<D> {
         }
         let has_old_light_log = in_folder.serial.is_some_and(|serial| serial < record.finality_serial);
         let is_ahead = has_old_light_log || record.finality.checkpoint_in(&network) > in_folder.checkpoint_in_folder;
-        self.guard =
-            Some(Guard { file, record, receives, written: record, is_unwritable: false, logged, is_ahead, lost_batch });
+        self.guard = Some(Guard {
+            file,
+            network,
+            record,
+            receives,
+            written: record,
+            is_incomplete: false,
+            unlogged,
+            is_unwritable: false,
+            logged,
+            is_ahead,
+            lost_batch,
+        });
         self.await_guarded_finality(node);
         if has_old_light_log {
             self.distrust_root_at_start(node, cx);
@@ -219,6 +247,35 @@ impl<D: Disk> Wallet<D> {
         }
     }
 
+    /// Begins the sync of a new block's entries in the wallet log, and meanwhile records the block with a [`Redo`] of them.
+    /// If that cannot be done, [`Wallet::update_guard`] records it after that sync.
+    pub(crate) fn guard_beside_wallet_log(&mut self, cx: &mut Context<D>) {
+        let (Some(guard), Some(account)) = (&mut self.guard, &mut self.account) else { return };
+        if !account.has_signed || guard.is_unwritable || guard.written != guard.record || cx.failure.is_some() {
+            return;
+        }
+        let Some(redo) = account.latest.redo(account.log.unsynced()) else { return };
+        let record = Record { block: account.owner.last_logged(), ..guard.record };
+        let Some(sector) = file::sector(&guard.network, &record, Some(&redo)) else { return };
+        account.log.begin_sync();
+        (guard.record, guard.unlogged, guard.is_incomplete) = (record, None, true);
+        _ = guard.write(sector, false);
+    }
+
+    /// See [`Guard::is_incomplete`].
+    pub(crate) fn is_guard_incomplete(&self) -> bool {
+        self.guard.as_ref().is_some_and(|guard| guard.is_incomplete && !guard.is_unwritable)
+    }
+
+    /// Call it after [`Wallet::update_guard`]. If it fails, nothing more is signed until a later flush has done it.
+    pub(crate) fn complete_guard(&mut self) {
+        if self.is_guard_incomplete()
+            && let Some(guard) = &mut self.guard
+        {
+            _ = guard.rewrite();
+        }
+    }
+
     /// Records the last block in the wallet log, which is durable by then. Call it before that block leaves.
     pub(crate) fn update_guard(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         if self.guard.is_none() || cx.failure.is_some() {
@@ -236,8 +293,9 @@ impl<D: Disk> Wallet<D> {
         {
             (guard.logged, guard.record.block) = (logged, logged);
             guard.receives.end_in(&*node.role.view(), block);
+            (guard.unlogged, guard.is_incomplete) = (None, true);
         }
-        if let Err(error) = guard.save(network)
+        if let Err(error) = guard.save()
             && guard.lacks_sale_or_block()
         {
             // That must not leave, and nothing else would hold it back.
@@ -268,7 +326,7 @@ impl<D: Disk> Wallet<D> {
         if !awaits_names {
             record.lost_names = None;
         }
-        guard.save(network).is_ok()
+        guard.save().is_ok()
     }
 
     fn awaits_lost_names(&self) -> bool {
@@ -286,13 +344,21 @@ impl<D: Disk> Guard<D> {
         (self.written.block, self.written.batched) != (self.record.block, self.record.batched)
     }
 
-    /// Brings the file up to date.
-    fn save(&mut self, network: &Network) -> io::Result<()> {
-        if self.written == self.record && !self.is_unwritable {
-            return Ok(());
-        }
-        let receives = if self.is_unwritable || self.lacks_sale_or_block() { Some(&self.receives) } else { None };
-        let result = self.file.write(network, &self.record, receives);
+    /// Brings the file's record up to date.
+    fn save(&mut self) -> io::Result<()> {
+        if self.written == self.record && !self.is_unwritable { Ok(()) } else { self.rewrite() }
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
+        let has_receives = self.is_incomplete || self.is_unwritable || self.lacks_sale_or_block();
+        self.write(sector_of(&self.network, &self.record, self.unlogged.as_ref()), has_receives)?;
+        self.is_incomplete = false;
+        Ok(())
+    }
+
+    /// Writes a sector that has the present record.
+    fn write(&mut self, sector: Vec<u8>, has_receives: bool) -> io::Result<()> {
+        let result = self.file.write(sector, if has_receives { Some(&self.receives) } else { None });
         match &result {
             Ok(()) => self.written = self.record,
             Err(_) if self.is_unwritable => {}
@@ -301,6 +367,12 @@ impl<D: Disk> Guard<D> {
         self.is_unwritable = result.is_err();
         result
     }
+}
+
+/// The record may have outgrown the room beside the redo.
+fn sector_of(network: &Network, record: &Record, redo: Option<&Redo>) -> Vec<u8> {
+    let sector = file::sector(network, record, redo).or_else(|| file::sector(network, record, None));
+    sector.expect("a record is far smaller than a sector")
 }
 
 /// The latest of what a guard's own file and its other ones say.

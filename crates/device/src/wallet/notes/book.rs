@@ -45,6 +45,9 @@ pub(super) struct NoteBook<F> {
     entries: BTreeMap<BlockId, Entry>,
     next_serial: u64,
     unwritten: Vec<BlockId>,
+    /// The payments whose notes are not durable.
+    unsynced: Vec<BlockId>,
+    is_synced: bool,
     /// The length at which it is next trimmed.
     trim_at: usize,
 }
@@ -56,7 +59,15 @@ impl<F: File> NoteBook<F> {
         let mut entries = BTreeMap::new();
         entries.extend(stored.readable().unwrap_or_default());
         let next_serial = entries.values().map(|entry: &Entry| entry.serial + 1).max().unwrap_or(0);
-        Ok(Self { file, trim_at: next_trim(entries.len()), entries, next_serial, unwritten: Vec::new() })
+        Ok(Self {
+            file,
+            trim_at: next_trim(entries.len()),
+            entries,
+            next_serial,
+            unwritten: Vec::new(),
+            unsynced: Vec::new(),
+            is_synced: true,
+        })
     }
 
     pub fn get(&self, send: &BlockId) -> Option<&Entry> {
@@ -77,7 +88,14 @@ impl<F: File> NoteBook<F> {
         self.entries.iter().filter_map(|(send, entry)| Some((*send, entry.answered?))).collect()
     }
 
-    /// The entry of a payment, to be changed. The next [`NoteBook::commit`] writes it.
+    /// Adds a note, which is durable after [`NoteBook::write`] and [`NoteBook::sync`].
+    pub fn add(&mut self, signed: SignedNote) {
+        let send = signed.note.send;
+        self.edit(send).signed = Some(Box::new(signed));
+        self.unsynced.push(send);
+    }
+
+    /// The entry of a payment, to be changed. The next [`NoteBook::write`] writes it.
     pub fn edit(&mut self, send: BlockId) -> &mut Entry {
         if !self.unwritten.contains(&send) {
             self.unwritten.push(send);
@@ -86,14 +104,40 @@ impl<F: File> NoteBook<F> {
         self.entries.entry(send).or_insert(Entry { serial: self.next_serial, ..Entry::default() })
     }
 
-    pub fn is_durable(&self) -> bool {
+    pub fn is_written(&self) -> bool {
         self.unwritten.is_empty()
     }
 
-    /// Makes every change durable. Those that a full disk has no room for wait for the next call. After an error the
+    /// Whether all that is written is durable.
+    pub fn is_synced(&self) -> bool {
+        self.is_synced
+    }
+
+    pub fn is_durable(&self, send: &BlockId) -> bool {
+        !self.unsynced.contains(send)
+    }
+
+    /// The payments whose notes lack only a sync.
+    pub fn unsynced(&self) -> impl Iterator<Item = &BlockId> {
+        self.unsynced.iter().filter(|send| !self.unwritten.contains(send))
+    }
+
+    pub fn begin_sync(&mut self) {
+        self.file.begin_sync();
+    }
+
+    /// After an error the device must stop.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.is_synced = true;
+        self.unsynced.retain(|send| self.unwritten.contains(send));
+        Ok(())
+    }
+
+    /// Writes every change. Those that a full disk has no room for wait for the next call. After an error the
     /// device must stop.
-    pub fn commit(&mut self, disk: &mut impl Disk<File = F>, is_needed: impl IsNeeded) -> io::Result<()> {
-        if self.is_durable() {
+    pub fn write(&mut self, disk: &mut impl Disk<File = F>, is_needed: impl IsNeeded) -> io::Result<()> {
+        if self.is_written() {
             return Ok(());
         }
         let len = self.entries.len();
@@ -102,8 +146,9 @@ impl<F: File> NoteBook<F> {
         }
         let has_shrunk = self.entries.len() < len;
         let changed = Vec::from_iter(self.unwritten.iter().filter_map(|send| self.entries.get_key_value(send)));
-        if self.file.commit(disk, &changed)? == Written::Done {
+        if self.file.append(disk, &changed)? == Written::Done {
             self.unwritten.clear();
+            self.is_synced = false;
         }
         if has_shrunk {
             // With no room for the shorter file, the longer one will do.
@@ -121,6 +166,7 @@ impl<F: File> NoteBook<F> {
             self.entries.remove(send);
         }
         self.unwritten.retain(|send| self.entries.contains_key(send));
+        self.unsynced.retain(|send| self.entries.contains_key(send));
         self.trim_at = next_trim(self.entries.len() + TRIM_STEP / 2);
     }
 }
@@ -149,7 +195,7 @@ mod tests {
         let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
         for seq in 0..3000 {
             book.edit(send(seq));
-            book.commit(&mut disk, |send| send.seq < 10).unwrap();
+            book.write(&mut disk, |send| send.seq < 10).unwrap();
             if seq % 100 == 99 {
                 book = NoteBook::open(&mut disk, &OWNER).unwrap();
             }
@@ -164,7 +210,7 @@ mod tests {
         let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
         for seq in 0..13_000 {
             book.edit(send(seq));
-            book.commit(&mut disk, |send| send.seq < seq).unwrap();
+            book.write(&mut disk, |send| send.seq < seq).unwrap();
         }
         assert_eq!(NoteBook::open(&mut disk, &OWNER).unwrap().entries.len(), 13_000);
     }
