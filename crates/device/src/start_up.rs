@@ -87,9 +87,13 @@ impl StartUp {
         let (_, wait) = self.nearer_node_wait.get_or_insert((clock.now(), Timer::RouteMemory.period()));
         if let Some(route) = route {
             // A query to the gateway is the last, so there is less to gain.
-            let longest = if route.destination == Destination::Ledger { Timer::FirstFlood } else { Timer::JustStarted };
+            let longest = if route.destination == Destination::Ledger {
+                Timer::NearerThanGateway
+            } else {
+                Timer::LongestNearerNode
+            };
             let far_links = route.links().saturating_sub(NEAR_LINKS) as u32;
-            *wait = longest.period().min(Timer::QueryTimeout.period() * far_links);
+            *wait = longest.period().min(Timer::NearerNode.period() * far_links);
         }
     }
 
@@ -106,7 +110,7 @@ impl StartUp {
     /// The longest that an owner who is listening may sleep. A whole catchment's wake-ups would keep the full nodes that it
     /// waits for off the processor. Only [`Timer::Awake`] of each sleep counts towards a time-out.
     pub fn longest_sleep(&self) -> Duration {
-        if self.awaits_stamp() && self.is_wait_long { Timer::Paused } else { Timer::Awake }.period()
+        if self.awaits_stamp() && self.is_wait_long { Timer::AwakeInCrowd } else { Timer::Awake }.period()
     }
 
     /// Whether the owner waits for her kiosk's stamp or for a nearer node, together with such a crowd.
