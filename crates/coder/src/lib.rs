@@ -39,6 +39,7 @@ pub use adaptive::{Bit, Number};
 pub use communities::communities;
 pub use days::end_of_day;
 pub use heap::heap;
+pub use lift::Guess;
 pub use range::{CERTAIN, Coder, Reader, Writer};
 pub use streams::{STREAMS, decode, decode_within, encode, stream_sizes};
 

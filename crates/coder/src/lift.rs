@@ -63,8 +63,8 @@ pub(crate) fn choose<C: Coder, const N: usize>(
 }
 
 /// A flag with a lift for each of its two values.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Guess {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Guess {
     seen: [u32; 2],
     expected: [u32; 2],
 }

@@ -2,9 +2,9 @@
 
 use kestrel_lattice::fixture::{named_send, repayment, send};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{BlockStore, Body, Hash, Lattice, LocalBody, MemoryStore, Record, StoredProof};
+use kestrel_lattice::{BlockStore, Body, Day, Hash, Lattice, LocalBody, MemoryStore, Record, StoredProof};
 use kestrel_sync::MissingSet;
-use kestrel_sync::bundle::{Draft, Error, admit_small};
+use kestrel_sync::bundle::{Checked, Decoded, Draft, Error, admit_small};
 
 fn copy(town: &Town) -> Lattice<MemoryStore> {
     Lattice::new(town.fixture.network.clone(), town.lattice.store().clone())
@@ -78,6 +78,30 @@ fn an_order_tag_costs_a_bundle_under_a_byte_more_than_itself_and_a_round_has_its
     }
     let dated = size_of_sends(|_, body| body.with_due(Some(30_000_000)));
     assert!(dated <= plain + 16, "{dated} against {plain}");
+}
+
+/// Each payer's ten sends are dated by the day, but for the first after a start, which is tagged, and the next.
+#[test]
+fn the_position_of_a_tag_is_nearly_free_if_the_dates_show_the_start() {
+    const PAYERS: usize = 400;
+    let size = |has_tags: bool| {
+        let mut town = Town::new(&[0; PAYERS]);
+        let (mut reader, to, amount) = (copy(&town), town.heads[0].account, 5.try_into().unwrap());
+        for (payer, nth) in (1..=PAYERS).flat_map(|payer| (0..10).map(move |nth| (payer, nth))) {
+            let random = u64::from_le_bytes(*blake3::hash(&payer.to_le_bytes()).as_bytes().first_chunk().unwrap());
+            let start = (random % 10) as u32;
+            let minute = if (start..start + 2).contains(&nth) { 100 * nth } else { Day(0).minute_in_send() };
+            town.sign(payer, Body::send(to, amount, minute).with_tag((has_tags && nth == start).then_some(random)));
+        }
+        let bytes = pack(&town.lattice, &reader);
+        let checked = Decoded::decode(&bytes).unwrap().resolve(&reader).unwrap().verify();
+        let Ok(Checked::Verified(verified)) = checked else { panic!("it is not proved") };
+        verified.admit(&mut reader).unwrap();
+        assert_eq!(reader.digest(), town.lattice.digest());
+        bytes.len()
+    };
+    let added = size(true) - size(false);
+    assert!(added < 8 * PAYERS + PAYERS / 4, "{added} bytes");
 }
 
 #[test]

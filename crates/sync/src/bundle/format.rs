@@ -131,7 +131,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, version: u8, mut budget
         send_fields.code(coder, &mut budget, bodies)?;
     }
     if version >= WITH_LONG_TAGS {
-        send_fields.code_long_tags(coder, &mut budget, bodies)?;
+        send_fields.long_tags.code(coder, &mut budget, bodies)?;
     }
     Ok(coder.check()?)
 }

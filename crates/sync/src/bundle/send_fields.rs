@@ -6,6 +6,7 @@ use kestrel_coder::{Bodies, Coder, Entry, Number};
 use kestrel_lattice::Body;
 
 use super::format::Budget;
+use super::tags::LongTags;
 use super::{Error, heap};
 
 /// The entries from `first` to `last` are sends with this value. A round of grants shares one due date.
@@ -24,7 +25,7 @@ struct Field(Vec<Span>);
 pub(super) struct SendFields {
     /// Tags had 16 bits up to folder format 11.
     short_tags: Field,
-    long_tags: Field,
+    pub long_tags: LongTags,
     dues: Field,
 }
 
@@ -43,7 +44,8 @@ impl SendFields {
 
     /// Puts the lists in order of entry, and joins the spans that can be joined.
     pub fn sort(&mut self) {
-        for Field(spans) in [&mut self.short_tags, &mut self.long_tags, &mut self.dues] {
+        self.long_tags.sort();
+        for Field(spans) in [&mut self.short_tags, &mut self.dues] {
             spans.sort_unstable_by_key(|span| span.first);
             spans.dedup_by(|next, last| last.absorb(next));
         }
@@ -51,11 +53,15 @@ impl SendFields {
 
     /// How many items the lists have.
     pub fn spans(&self) -> usize {
-        self.short_tags.0.len() + self.long_tags.0.len() + self.dues.0.len()
+        self.short_tags.0.len() + self.long_tags.len() + self.dues.0.len()
     }
 
     pub fn has_long_tags(&self) -> bool {
-        !self.long_tags.0.is_empty()
+        self.long_tags.len() > 0
+    }
+
+    pub fn has_any(&self, entry: u32) -> bool {
+        self.tag(entry).is_some() || self.due(entry).is_some()
     }
 
     pub fn tag(&self, entry: u32) -> Option<u64> {
@@ -70,15 +76,6 @@ impl SendFields {
     pub fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, bodies: &Bodies) -> Result<(), Error> {
         self.short_tags.code(coder, budget, bodies, u16::BITS)?;
         self.dues.code(coder, budget, bodies, u32::BITS)
-    }
-
-    pub fn code_long_tags(
-        &mut self,
-        coder: &mut impl Coder,
-        budget: &mut Budget,
-        bodies: &Bodies,
-    ) -> Result<(), Error> {
-        self.long_tags.code(coder, budget, bodies, u64::BITS)
     }
 }
 
