@@ -47,7 +47,7 @@ pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use ref_ranges::RefRanges;
 pub use registrar::{Certificate, KioskTerms};
-pub use roll_up::RollUp;
+pub use roll_up::{RollUp, RollUpHeads};
 pub use rule::{
     BlockStatus, Comparison, CountedDisputes, Dispute, Disputes, EstateProposal, Estates, FAR_SEQ, FORWARDING_MINUTE,
     Forcing, HeadKey, Lattice, NamedHead, NamedHeads, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED,

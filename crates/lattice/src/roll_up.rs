@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Chain, Domain, Hash, Network, SecretKey, Signature};
+use crate::{BlockId, Chain, Domain, Hash, Network, Ref, SecretKey, Signature};
 
 /// Stands for some consecutive checkpoints. Its *heads* are the last that those name in each account, and travel beside it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +24,15 @@ pub struct RollUp {
     pub heads_hash: Hash,
     /// The ledger's signature on all the above.
     pub signature: Signature,
+}
+
+/// A roll-up's heads, each in another account.
+#[derive(Debug, Clone, Copy)]
+pub enum RollUpHeads<'a> {
+    /// Where they are, in any order.
+    Held(&'a [Ref]),
+    /// Their ids in order of address, since some are not held.
+    Named(&'a [BlockId]),
 }
 
 impl RollUp {

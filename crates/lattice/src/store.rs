@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Aggregate, Amount, Block, BlockId, Checkpoint, Hash, RollUp, StoredProof, StoredWinners};
+use crate::{
+    Address, Aggregate, Amount, Block, BlockId, Checkpoint, Hash, RollUp, RollUpHeads, StoredProof, StoredWinners,
+};
 
 /// A block, numbered in order of arrival. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -105,8 +107,8 @@ pub trait BlockStore {
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
     /// Adds a checkpoint. `heads` is where its heads are, if all are held.
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>);
-    /// Adds a roll-up, which is numbered among the checkpoints and reads as [`Checkpoint::for_roll_up`]. `held` is where its heads are, if all are held.
-    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], held: Option<&[Ref]>);
+    /// Adds a roll-up, which is numbered among the checkpoints and reads as [`Checkpoint::for_roll_up`].
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: RollUpHeads);
     /// Adds an aggregate, and returns its number.
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32;
 
@@ -205,9 +207,15 @@ impl BlockStore for MemoryStore {
         self.checkpoints.push((checkpoint.clone(), self.blocks()));
     }
 
-    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], _: Option<&[Ref]>) {
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: RollUpHeads) {
+        let id = |it: Record| BlockId { account: self.address(it.account), seq: it.seq, hash: it.hash };
+        let mut heads = match heads {
+            RollUpHeads::Held(held) => held.iter().map(|at| id(self.record(*at))).collect(),
+            RollUpHeads::Named(heads) => heads.to_vec(),
+        };
+        heads.sort_unstable();
         self.roll_ups.insert(self.checkpoints(), *roll_up);
-        self.push_checkpoint(&Checkpoint::for_roll_up(heads), None);
+        self.push_checkpoint(&Checkpoint::for_roll_up(&heads), None);
     }
 
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {

@@ -4,7 +4,7 @@
 //! aggregate signatures are each numbered from 0, through all segments, and blocks name each other by those numbers. A
 //! segment's header ties it to the network and to the segment before, so a missing or foreign file is noticed.
 
-use kestrel_lattice::{BlockId, Checkpoint, Network, PublicKey, Ref};
+use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref, RollUpHeads};
 use serde::{Deserialize, Serialize};
 
 /// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
@@ -119,7 +119,11 @@ impl StoredCheckpoint {
     }
 
     /// What goes before a roll-up with these heads.
-    pub fn for_roll_up(heads: &[BlockId], held: Option<&[Ref]>) -> Self {
+    pub fn for_roll_up(heads: RollUpHeads) -> Self {
+        let (heads, held) = match heads {
+            RollUpHeads::Held(held) => (&[][..], Some(held)),
+            RollUpHeads::Named(heads) => (heads, None),
+        };
         let mut stored = Self::new(&Checkpoint { number: 1, ..Checkpoint::for_roll_up(heads) }, held);
         stored.checkpoint.number = 0;
         stored

@@ -4,8 +4,9 @@
 //! final from then on. A receive adds to that balance when both it and its source are anchored, less what
 //! the `lien` of later sends keeps back.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::ops::Range;
 
 use super::Lattice;
 use super::order::CausalOrder;
@@ -20,8 +21,9 @@ pub(super) struct Attempt {
     /// Without the heads in `held`, which count as its first.
     pub checkpoint: Checkpoint,
     held: Vec<Ref>,
-    /// For each of its first heads: the account, and the blocks that it would newly anchor there, in order.
-    branches: Vec<(Acct, Vec<Ref>)>,
+    /// For each of its first heads: the account, and where in `blocks` those are that it would newly anchor there, in order.
+    branches: Vec<(Acct, Range<usize>)>,
+    blocks: Vec<Ref>,
     /// Why the head after those has no branch yet.
     obstacle: Option<Obstacle>,
 }
@@ -37,7 +39,7 @@ enum Obstacle {
 impl Attempt {
     /// Takes what [`BlockStore::checkpoint_by_refs`] gives.
     pub fn new((checkpoint, held): (Checkpoint, Vec<Ref>)) -> Self {
-        Self { checkpoint, held, branches: Vec::new(), obstacle: None }
+        Self { checkpoint, held, branches: Vec::new(), blocks: Vec::new(), obstacle: None }
     }
 
     pub fn contradicts_name(&self) -> bool {
@@ -47,6 +49,7 @@ impl Attempt {
     /// Another checkpoint has counted, so the branches so far are out of date. What was missing still is.
     pub fn forget_branches(&mut self) {
         self.branches.clear();
+        self.blocks.clear();
     }
 
     /// Whether it would undo an anchor or a name.
@@ -87,23 +90,31 @@ impl<S: BlockStore> Lattice<S> {
                     self.find(&id).ok_or(Obstacle::Missing(id))
                 }
             };
-            let branch = head.and_then(|head| match self.branch_to(head) {
+            let start = attempt.blocks.len();
+            let account = head.and_then(|head| match self.branch_to(head, &mut attempt.blocks) {
                 // Some of a roll-up's checkpoints may have counted by themselves.
                 Err(Obstacle::Contradiction) if may_skip || is_roll_up && self.is_anchored(head) => {
-                    Ok((self.fields(head).account, Vec::new()))
+                    Ok(self.fields(head).account)
                 }
-                branch => branch,
+                account => account,
             });
-            attempt.branches.push(branch.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);
+            let account = account.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?;
+            attempt.branches.push((account, start..attempt.blocks.len()));
         }
-        attempt.branches.retain(|(_, branch)| !branch.is_empty() && !self.is_switching());
-        Some(self.anchor(&attempt.branches))
+        if self.is_switching() {
+            attempt.forget_branches();
+        }
+        attempt.branches.retain(|(_, branch)| !branch.is_empty());
+        Some(self.anchor(std::mem::take(&mut attempt.branches), std::mem::take(&mut attempt.blocks)))
     }
 
-    /// Waits for these blocks' accounts to come from memory all at once. Anchoring would wait for each in turn.
-    fn prefetch(&self, blocks: &[Ref]) {
+    /// Waits for these blocks and their accounts to come from memory all at once. Using them would wait for each in turn.
+    pub fn prefetch(&self, blocks: &[Ref]) {
         self.store.warm(blocks);
-        let accounts: Vec<Acct> = blocks.iter().map(|at| self.fields(*at).account).collect();
+        self.prefetch_accounts(&Vec::from_iter(blocks.iter().map(|at| self.fields(*at).account)));
+    }
+
+    fn prefetch_accounts(&self, accounts: &[Acct]) {
         black_box(
             accounts
                 .iter()
@@ -111,15 +122,18 @@ impl<S: BlockStore> Lattice<S> {
                 .fold(0, |sum, it| sum ^ it.settled_balance ^ u64::from(it.anchored ^ it.chain.len())),
         );
         black_box(accounts.iter().filter_map(|account| self.unanchored(*account).first()).max());
+        black_box(accounts.iter().filter_map(|account| self.unanchored(*account).last()).max());
     }
 
-    fn branch_to(&self, mut at: Ref) -> Result<(Acct, Vec<Ref>), Obstacle> {
+    /// Appends the blocks that this head would newly anchor, in order, and returns their account.
+    fn branch_to(&self, mut at: Ref, blocks: &mut Vec<Ref>) -> Result<Acct, Obstacle> {
         let Fields { account, seq, .. } = self.fields(at);
         let anchored = self.anchored(account);
         if let Some(winners) = seq.checked_sub(anchored).and_then(|last| self.unanchored(account).get(..=last as usize))
             && winners.last() == Some(&at)
         {
-            return Ok((account, winners.to_vec()));
+            blocks.extend(winners);
+            return Ok(account);
         }
         let mut branch = Vec::new();
         for _ in anchored..=seq {
@@ -135,54 +149,87 @@ impl<S: BlockStore> Lattice<S> {
         if self.has_rival_of_named(&branch) {
             return Err(Obstacle::NamedRival);
         }
-        branch.reverse();
-        Ok((account, branch))
+        blocks.extend(branch.into_iter().rev());
+        Ok(account)
     }
 
-    fn anchor(&mut self, branches: &[(Acct, Vec<Ref>)]) -> Vec<Ref> {
-        let mut places = BTreeMap::new();
-        for (account, branch) in branches {
-            let from = self.anchored(*account);
-            self.impose(*account, from, branch);
-            places.insert(*account, from..from + branch.len() as u32);
+    /// Each branch is an account, and where its blocks are among `blocks`. Returns those in order of arrival.
+    fn anchor(&mut self, mut branches: Vec<(Acct, Range<usize>)>, mut blocks: Vec<Ref>) -> Vec<Ref> {
+        branches.sort_unstable_by_key(|(account, _)| *account);
+        let mut places = Vec::with_capacity(branches.len());
+        for chunk in branches.chunks(PREFETCHED) {
+            self.prefetch_accounts(&Vec::from_iter(chunk.iter().map(|(account, _)| *account)));
+            for (account, branch) in chunk {
+                let from = self.anchored(*account);
+                self.impose(*account, from, &blocks[branch.clone()]);
+                places.push((*account, from..from + branch.len() as u32));
+            }
         }
         self.review_claims();
+        blocks.sort_unstable();
+        self.settle_all(&blocks);
 
-        let ends: HashMap<Acct, u32> = places.iter().map(|(account, places)| (*account, places.end)).collect();
-        let is_included = |send| {
-            if self.is_anchored(send) {
-                return false;
+        for chunk in places.chunks(PREFETCHED) {
+            let accounts = Vec::from_iter(chunk.iter().map(|(account, _)| *account));
+            self.prefetch_accounts(&accounts);
+            let addresses = Vec::from_iter(accounts.into_iter().map(|account| self.address(account)));
+            for ((account, places), address) in chunk.iter().cloned().zip(addresses) {
+                self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
+                if self.height(account) == places.end {
+                    self.unanchored.remove(&account);
+                }
+                self.finalise_losers(account, places.clone());
+                self.release_names(account, places.clone());
+                self.bury_missing(address, places, None);
             }
-            let fields = self.fields(send);
-            ends.get(&fields.account).is_some_and(|end| fields.seq < *end) && self.is_winner(send)
-        };
-        let late_sends = self.late_sends(branches);
-        let late_sends = |account| late_sends.get(&account).into_iter().flat_map(BTreeMap::values).copied().collect();
-        let mut order = CausalOrder::new(self, |account| self.anchored(account), late_sends, is_included);
-        places.iter().for_each(|(account, places)| order.extend_to(*account, places.end, usize::MAX));
-        let blocks = order.into_blocks();
-        for chunk in blocks.chunks(PREFETCHED) {
-            self.prefetch(chunk);
-            chunk.iter().for_each(|at| self.settle(*at));
-        }
-
-        for (account, places) in places {
-            self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
-            if self.height(account) == places.end {
-                self.unanchored.remove(&account);
-            }
-            self.finalise_losers(account, places.clone());
-            self.release_names(account, places.clone());
-            self.bury_missing(self.address(account), places, None);
         }
         blocks
     }
 
-    /// The sends in these branches whose claims are anchored already, by payee and claim. They are found from the
+    /// Settles these winners, which are in order of arrival. That order is nearly always causal too, and reads the store from
+    /// front to back. So the search for a causal order is made only from a block that needs a later one.
+    fn settle_all(&mut self, blocks: &[Ref]) {
+        let mut late_sends = self.late_sends(blocks);
+        for chunk in blocks.chunks(PREFETCHED) {
+            self.prefetch(chunk);
+            black_box(chunk.iter().filter_map(|at| self.claims.of_payee(*at)?).any(|claim| self.is_anchored(claim)));
+            for &at in chunk {
+                if self.is_anchored(at) {
+                    continue;
+                }
+                let fields = self.fields(at);
+                if self.may_settle_next(&fields) && !late_sends.contains_key(&fields.account) {
+                    self.settle(at);
+                    continue;
+                }
+                let is_included = |send| !self.is_anchored(send) && blocks.binary_search(&send).is_ok();
+                let late = |account| late_sends.get(&account).into_iter().flat_map(BTreeMap::values).copied().collect();
+                let mut order = CausalOrder::new(self, |account| self.anchored(account), late, is_included);
+                order.extend_to(fields.account, fields.seq + 1, usize::MAX);
+                for at in order.into_blocks() {
+                    late_sends.remove(&self.fields(at).account);
+                    self.settle(at);
+                }
+            }
+        }
+    }
+
+    /// Whether all that a winner names is anchored.
+    fn may_settle_next(&self, fields: &Fields) -> bool {
+        let has_source = match fields.body {
+            LocalBody::Receive { source, .. } => source.is_some_and(|source| self.is_anchored(source)),
+            _ => true,
+        };
+        has_source && fields.seq == self.anchored(fields.account)
+    }
+
+    /// The sends among these blocks whose claims are anchored already, by payee and claim. They are found from the
     /// sends, since one key can leave any number of anchored claims whose sends never come.
-    fn late_sends(&self, branches: &[(Acct, Vec<Ref>)]) -> BTreeMap<Acct, BTreeMap<Ref, Ref>> {
+    fn late_sends(&self, blocks: &[Ref]) -> BTreeMap<Acct, BTreeMap<Ref, Ref>> {
         let mut late: BTreeMap<Acct, BTreeMap<Ref, Ref>> = BTreeMap::new();
-        let blocks = Vec::from_iter(branches.iter().flat_map(|(_, branch)| branch).copied());
+        if self.unsettled_receives.is_empty() {
+            return late;
+        }
         for &send in blocks.chunks(PREFETCHED).inspect(|chunk| self.store.warm(chunk)).flatten() {
             if let LocalBody::Send { to, .. } = self.fields(send).body
                 && self.unsettled_receives(to).next().is_some()

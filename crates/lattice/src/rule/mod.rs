@@ -256,8 +256,15 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// [`Lattice::insert`] without the look-ups, for a caller that knows where the blocks that this one names are
-    /// held. A receive's `offered` is filled in here. The block must have no purpose.
-    pub fn insert_after(&mut self, prev: Ref, hash: Hash, body: LocalBody, proof: Option<&StoredProof>) -> Ref {
+    /// held. A receive's `offered` is filled in here. A block with optional fields must come `whole` too.
+    pub fn insert_after(
+        &mut self,
+        prev: Ref,
+        hash: Hash,
+        body: LocalBody,
+        whole: Option<&Block>,
+        proof: Option<&StoredProof>,
+    ) -> Ref {
         let Record { account, seq, .. } = self.record(prev);
         if let Some(held) = self.find_in(account, seq + 1, &hash) {
             self.repeats += 1;
@@ -271,7 +278,7 @@ impl<S: BlockStore> Lattice<S> {
             other => other,
         };
         let record = Record { hash, account, seq: seq + 1, prev: Some(prev), body };
-        self.push(&record, None, proof)
+        self.push(&record, whole, proof)
     }
 
     fn push(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>) -> Ref {

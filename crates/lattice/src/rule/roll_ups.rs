@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use super::anchor::Attempt;
-use crate::{BlockId, BlockStore, Hash, Ref, RollUp};
+use crate::{BlockId, BlockStore, Hash, Ref, RollUp, RollUpHeads};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct RollUps {
@@ -70,12 +70,19 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Holds an authentic roll-up with its heads. False if it is no news.
     pub fn insert_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId]) -> bool {
+        match heads.iter().map(|head| self.find(head)).collect::<Option<Vec<Ref>>>() {
+            Some(held) => self.insert_roll_up_of(roll_up, RollUpHeads::Held(&held)),
+            None => self.insert_roll_up_of(roll_up, RollUpHeads::Named(heads)),
+        }
+    }
+
+    /// The same without the look-ups, for a caller that knows whether the heads are held, and where.
+    pub fn insert_roll_up_of(&mut self, roll_up: &RollUp, heads: RollUpHeads) -> bool {
         let is_waiting = self.checkpoints.roll_ups.waiting.values().any(|other| other == roll_up);
         if is_waiting || self.counted_hash(roll_up.last) == Some(roll_up.hash) {
             return false;
         }
-        let held: Option<Vec<Ref>> = heads.iter().map(|head| self.find(head)).collect();
-        self.store.push_roll_up(roll_up, heads, held.as_deref());
+        self.store.push_roll_up(roll_up, heads);
         self.hold_roll_up(roll_up, self.store.checkpoints() - 1);
         true
     }

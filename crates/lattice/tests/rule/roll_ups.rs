@@ -254,3 +254,23 @@ fn nothing_is_said_of_one_checkpoint_in_a_gap() {
     assert_eq!([0, 63, 64].map(|number| reader.checkpoints_after(number).count()), [0, 0, 128]);
     assert_eq!([0, 63, 64].map(|number| reader.checkpoints_and_roll_ups_after(number).count()), [129, 129, 128]);
 }
+
+/// Each payer can pay only with the money of the one before. The accounts' numbers run against the money.
+#[test]
+fn blocks_are_anchored_in_order_of_arrival_and_each_send_after_its_money_whatever_that_order_is() {
+    let mut town = Town::new(&[0, 0, 0, 9]);
+    let before = town.lattice.store().clone();
+    let sends = [4, 3, 2].map(|payer| town.pay(payer, payer - 1, 9));
+    town.anchor();
+    let new = Vec::from_iter(town.lattice.refs(before.blocks()..town.lattice.len()));
+    assert_eq!(town.lattice.anchored_by(town.lattice.last_checkpoint().0), new);
+
+    for order in [new.clone(), new.iter().rev().copied().collect(), [1, 2, 3, 4, 5, 0].map(|at| new[at]).to_vec()] {
+        let mut reader = Lattice::new(town.fixture.network.clone(), before.clone());
+        order.iter().for_each(|at| _ = reader.insert(&town.lattice.id(*at), &town.lattice.block(*at), None));
+        give_singly(&town.lattice, &mut reader, 2..=2);
+        let status = |send: BlockId| reader.status(reader.find(&send).unwrap());
+        assert_eq!(sends.map(status).map(|it| (it.verdict, it.is_final)), [(Verdict::Applied, true); 3]);
+        assert_eq!(reader.digest(), town.lattice.digest());
+    }
+}

@@ -2,7 +2,7 @@
 
 use kestrel_lattice::{
     Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, RollUp,
-    StoredProof, StoredWinners,
+    RollUpHeads, StoredProof, StoredWinners,
 };
 use serde::de::DeserializeOwned;
 
@@ -95,8 +95,8 @@ impl<F: File> BlockStore for Log<F> {
         self.active.push_value(List::Checkpoints, Tag::Checkpoint, &StoredCheckpoint::new(checkpoint, heads));
     }
 
-    fn push_roll_up(&mut self, roll_up: &RollUp, heads: &[BlockId], held: Option<&[Ref]>) {
-        let stored = (StoredCheckpoint::for_roll_up(heads, held), roll_up);
+    fn push_roll_up(&mut self, roll_up: &RollUp, heads: RollUpHeads) {
+        let stored = (StoredCheckpoint::for_roll_up(heads), roll_up);
         self.active.push_value(List::Checkpoints, Tag::Checkpoint, &stored);
     }
 

@@ -1,19 +1,24 @@
 //! From a verified bundle into the lattice.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::time::Duration;
 
 use kestrel_coder::Entry;
-use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, RollUp, StoredProof};
+use kestrel_lattice::{
+    Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, RollUp, RollUpHeads, StoredProof,
+};
 
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
-use super::verify::check_checkpoints;
+use super::verify::{Checkpoints, check_checkpoints};
 use super::{Decoded, Error, Verified, extras};
 use crate::cap::Reserves;
 
 /// The entries that have gone in are freed about so many times, since each time moves all the others.
 const FREEINGS: usize = 16;
+/// What so many entries name is fetched from memory together.
+const PREFETCHED: usize = 128;
 
 /// What a bundle added: what it held, less what had arrived by then.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,7 +36,7 @@ pub struct Admitted {
 #[derive(Debug)]
 pub struct Admission {
     hashed: Hashed,
-    starts: Vec<(u64, Hash, Hash)>,
+    checkpoints: Checkpoints,
     /// Each segment's proof. One that has none goes in only as far as its end in `anchored_ends`.
     proofs: Vec<u32>,
     anchored_ends: Vec<u32>,
@@ -68,7 +73,7 @@ impl Verified {
         lattice: &mut Lattice<impl BlockStore>,
         reserves: Option<(&mut Reserves, Duration)>,
     ) -> Result<Admission, Error> {
-        check_against_handover(lattice, &self.hashed, &self.starts)?;
+        check_against_handover(lattice, &self.hashed, &self.checkpoints.starts)?;
         if self.hashed.is_any_past_close(lattice, &self.heads) {
             return Err(Error::Corrupt);
         }
@@ -79,7 +84,10 @@ impl Verified {
             self.hashed.let_in_claimed(lattice, &capped, &mut left_out, reserves, now);
         }
         let proofs = self.keep_proofs(lattice, &left_out);
-        Ok(Admission { capped, ..Admission::new(self.hashed, self.starts, proofs, anchored_ends, lattice.resets()) })
+        Ok(Admission {
+            capped,
+            ..Admission::new(self.hashed, self.checkpoints, proofs, anchored_ends, lattice.resets())
+        })
     }
 
     /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or
@@ -116,7 +124,7 @@ impl Verified {
 impl Admission {
     fn new(
         mut hashed: Hashed,
-        starts: Vec<(u64, Hash, Hash)>,
+        checkpoints: Checkpoints,
         proofs: Vec<u32>,
         anchored_ends: Vec<u32>,
         resets: u32,
@@ -126,7 +134,7 @@ impl Admission {
         let (capped, done, admitted, is_partly_in, signed_ends, end) = Default::default();
         Self {
             hashed,
-            starts,
+            checkpoints,
             proofs,
             anchored_ends,
             capped,
@@ -166,12 +174,14 @@ impl Admission {
         let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
         hashed.graph.proofs = kept;
         let believed = check_checkpoints(&hashed)
-            .and_then(|starts| check_against_handover(lattice, &hashed, &starts).map(|()| starts));
+            .and_then(|checked| check_against_handover(lattice, &hashed, &checked.starts).map(|()| checked));
         let anchored_ends = hashed.anchored_ends();
-        let mut admission =
-            Self { is_partly_in: true, ..Self::new(hashed, Vec::new(), proofs, anchored_ends, lattice.resets()) };
+        let mut admission = Self {
+            is_partly_in: true,
+            ..Self::new(hashed, Checkpoints::default(), proofs, anchored_ends, lattice.resets())
+        };
         match believed {
-            Ok(starts) => admission.starts = starts,
+            Ok(checkpoints) => admission.checkpoints = checkpoints,
             Err(error) => admission.keep_only_signed(error)?,
         }
         Ok(admission)
@@ -207,7 +217,7 @@ impl Admission {
         mut slice: usize,
     ) -> Result<Option<Admitted>, Error> {
         if self.resets != lattice.resets() {
-            match check_against_handover(lattice, &self.hashed, &self.starts) {
+            match check_against_handover(lattice, &self.hashed, &self.checkpoints.starts) {
                 Err(error @ Error::ReplacedKey) if self.is_partly_in => self.keep_only_signed(error)?,
                 checked => checked?,
             }
@@ -220,18 +230,16 @@ impl Admission {
                 lattice.insert(&lattice.network().id(&open), &open, None);
                 (*opens, slice) = (*opens + 1, slice.saturating_sub(4));
             } else if let Some(&segment) = self.hashed.order.get(*entries) {
-                (*entries, slice) = (*entries + 1, slice - 1);
+                let first = *entries;
+                (*entries, slice) = (first + 1, slice - 1);
+                if first % PREFETCHED == 0 {
+                    self.prefetch(lattice, first);
+                }
                 self.insert_entry(lattice, segment as usize);
-            } else if let Some(&(number, prev, _)) = self.starts.get(*checkpoints) {
-                // Checkpoints need only the ids, and the lattice is still growing.
-                (self.hashed.graph.bodies, self.hashed.order, self.refs) = Default::default();
-                let checkpoint = self.hashed.checkpoint(*checkpoints, (number, prev));
-                let is_new = match self.hashed.roll_up(*checkpoints, &checkpoint) {
-                    Some(roll_up) => lattice.insert_roll_up(&roll_up, &checkpoint.heads),
-                    None => lattice.insert_checkpoint(&checkpoint),
-                };
-                self.admitted.checkpoints += u32::from(is_new);
-                (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));
+            } else if *checkpoints < self.checkpoints.starts.len() {
+                let index = *checkpoints;
+                (*checkpoints, slice) = (index + 1, slice.saturating_sub(1 + 4 * self.hashed.heads(index).count()));
+                self.admitted.checkpoints += u32::from(self.insert_checkpoint(lattice, index));
             } else {
                 break;
             }
@@ -277,8 +285,46 @@ impl Admission {
             }
             ends[segment] = ends[segment].max(end);
         }
-        (self.starts, self.signed_ends) = (Vec::new(), Some(ends));
+        (self.checkpoints, self.signed_ends) = (Checkpoints::default(), Some(ends));
         Ok(())
+    }
+
+    /// Inserts a checkpoint or a roll-up, once all the entries are in. Says whether it is new.
+    fn insert_checkpoint(&mut self, lattice: &mut Lattice<impl BlockStore>, index: usize) -> bool {
+        // The lattice is still growing. Checkpoints need only the ids, and roll-ups where the entries went.
+        (self.hashed.graph.bodies, self.hashed.order) = Default::default();
+        if self.checkpoints.roll_ups.is_empty() {
+            self.refs = Vec::new();
+        }
+        let Some(roll_up) = self.checkpoints.roll_ups.remove(&index) else {
+            let (number, prev, _) = self.checkpoints.starts[index];
+            return lattice.insert_checkpoint(&self.hashed.checkpoint(index, (number, prev)));
+        };
+        let held = self.hashed.heads(index).map(|head| locate(&self.hashed, &self.refs, lattice, head));
+        match held.collect::<Option<Vec<Ref>>>() {
+            Some(held) => lattice.insert_roll_up_of(&roll_up, RollUpHeads::Held(&held)),
+            None => lattice.insert_roll_up(&roll_up, &self.hashed.head_ids(index)),
+        }
+    }
+
+    /// Waits for what the entries from this place in the order on will read, all at once. It may guess some wrongly.
+    fn prefetch(&self, lattice: &Lattice<impl BlockStore>, first: usize) {
+        let Hashed { graph, segments, order, hashes, .. } = &self.hashed;
+        let runs = order[first..order.len().min(first + PREFETCHED)].chunk_by(|a, b| a == b);
+        let runs = Vec::from_iter(runs.map(|run| (segments[run[0] as usize].clone(), run.len())));
+        black_box(runs.iter().fold(0, |sum, (cursor, _)| sum ^ hashes[cursor.next as usize].0[0]));
+        let entries = Vec::from_iter(runs.iter().flat_map(|(cursor, count)| cursor.entries(graph, *count)).copied());
+        let mut named =
+            Vec::from_iter(runs.iter().map(|(cursor, _)| self.refs[cursor.next.saturating_sub(1) as usize]));
+        for entry in entries {
+            match entry {
+                Entry::Receive { source } => named.push(self.refs[source as usize]),
+                Entry::Send { to, .. } => _ = black_box(graph.accounts[to as usize].here),
+                Entry::Mint { .. } | Entry::ReceiveOutside => {}
+            }
+        }
+        named.retain(|at| at.0 != NONE);
+        lattice.prefetch(&named);
     }
 
     fn insert_entry(&mut self, lattice: &mut Lattice<impl BlockStore>, segment: usize) {
@@ -291,12 +337,7 @@ impl Admission {
         let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
         let cursor = &hashed.segments[segment];
         let entry = cursor.next as usize;
-        let locate = |target| match target {
-            Target::Entry(entry) => Some(refs[entry as usize]).filter(|at| at.0 != NONE),
-            Target::Outside(index) => {
-                hashed.graph.outside[index as usize].here.or_else(|| lattice.find(&hashed.id(target)))
-            }
-        };
+        let locate = |target| locate(hashed, refs, lattice, target);
         let prev = locate(cursor.prev(hashed.graph.bases[segment]));
         let body = match cursor.entry(&hashed.graph) {
             Entry::Mint { amount: cents } => LocalBody::Mint { amount: amount(cents) },
@@ -311,18 +352,28 @@ impl Admission {
         };
         let proof =
             (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[segment] as usize)).flatten();
-        let needs_whole = matches!(body, LocalBody::Receive { source: None, .. })
-            || extras::of(&hashed.graph.extras, cursor.next).is_some()
-            || hashed.graph.send_fields.tag(cursor.next).is_some()
-            || hashed.graph.send_fields.due(cursor.next).is_some();
+        let block = || hashed.next_block(segment).expect("it was built before");
+        let needs_look_ups = matches!(body, LocalBody::Receive { source: None, .. })
+            || extras::of(&hashed.graph.extras, cursor.next).is_some();
         refs[entry] = match prev {
-            Some(prev) if !needs_whole => lattice.insert_after(prev, hashed.hashes[entry], body, proof),
-            _ => {
-                let block = hashed.next_block(segment).expect("it was built before");
-                lattice.insert(&hashed.id(Target::Entry(entry as u32)), &block, proof)
+            Some(prev) if !needs_look_ups => {
+                let has_fields =
+                    matches!(body, LocalBody::Send { .. }) && hashed.graph.send_fields.has_any(cursor.next);
+                lattice.insert_after(prev, hashed.hashes[entry], body, has_fields.then(block).as_ref(), proof)
             }
+            _ => lattice.insert(&hashed.id(Target::Entry(entry as u32)), &block(), proof),
         };
         hashed.segments[segment].advance(&hashed.graph);
+    }
+}
+
+/// Where the lattice holds a block that the bundle names. `refs` has the entries that have gone in.
+fn locate(hashed: &Hashed, refs: &[Ref], lattice: &Lattice<impl BlockStore>, target: Target) -> Option<Ref> {
+    match target {
+        Target::Entry(entry) => Some(refs[entry as usize]).filter(|at| at.0 != NONE),
+        Target::Outside(index) => {
+            hashed.graph.outside[index as usize].here.or_else(|| lattice.find(&hashed.id(target)))
+        }
     }
 }
 

@@ -2,8 +2,7 @@
 
 use kestrel_coder::{Bodies, Entry};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, RollUp,
-    StoredProof,
+    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, StoredProof,
 };
 
 use super::Error;
@@ -125,6 +124,11 @@ impl Cursor {
     /// The next entry.
     pub fn entry(&self, graph: &Graph) -> Entry {
         graph.bodies.entries[(self.next - self.dropped) as usize]
+    }
+
+    /// The next so many entries. The segment must have them.
+    pub fn entries<'a>(&self, graph: &'a Graph, count: usize) -> &'a [Entry] {
+        &graph.bodies.entries[(self.next - self.dropped) as usize..][..count]
     }
 
     /// What the next entry follows.
@@ -266,21 +270,21 @@ impl Hashed {
 
     /// One of the bundle's checkpoints, given its number and the hash before it.
     pub fn checkpoint(&self, index: usize, (number, prev): (u64, Hash)) -> Checkpoint {
-        let stub = &self.graph.checkpoints[index];
-        let named = self.named[self.named_starts[index] as usize..self.named_starts[index + 1] as usize].iter();
-        let targets = named.map(|entry| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
-        let mut heads: Vec<BlockId> = targets.map(|target| self.id(target)).collect();
-        heads.sort_unstable();
-        let signature = stub.signature.as_deref().copied().unwrap_or_default();
-        Checkpoint { number, prev, heads, signature, handover: None }
+        let signature = self.graph.checkpoints[index].signature.as_deref().copied().unwrap_or_default();
+        Checkpoint { number, prev, heads: self.head_ids(index), signature, handover: None }
     }
 
-    /// The roll-up that the stub at `index` is, if it is one. `checkpoint` is what [`Hashed::checkpoint`] gives for it.
-    pub fn roll_up(&self, index: usize, checkpoint: &Checkpoint) -> Option<RollUp> {
-        let &(others, hash) = self.graph.checkpoints[index].roll_up.as_deref()?;
-        let Checkpoint { number: first, prev, signature, .. } = *checkpoint;
-        let heads_hash = RollUp::hash_heads(&self.graph.network, &checkpoint.heads);
-        Some(RollUp { first, last: first.saturating_add(others), prev, hash, heads_hash, signature })
+    /// What one checkpoint or roll-up names.
+    pub fn heads(&self, index: usize) -> impl Iterator<Item = Target> {
+        let named = self.named[self.named_starts[index] as usize..self.named_starts[index + 1] as usize].iter();
+        named.map(|entry| Target::Entry(*entry)).chain(self.graph.checkpoints[index].other_heads.iter().copied())
+    }
+
+    /// Their ids, in order.
+    pub fn head_ids(&self, index: usize) -> Vec<BlockId> {
+        let mut heads = Vec::from_iter(self.heads(index).map(|target| self.id(target)));
+        heads.sort_unstable();
+        heads
     }
 
     fn lay_segments(&mut self) -> Result<(), Error> {

@@ -2,10 +2,10 @@
 //!
 //! A hash covers all that its block names, so a proof of a segment's last block confirms every guess behind it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::parallel::*;
-use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
+use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, RollUp, StoredProof};
 
 use super::contents::unanchored_heads;
 use super::graph::{Cursor, Hashed, Target};
@@ -28,12 +28,20 @@ pub enum Checked {
 #[derive(Debug)]
 pub struct Verified {
     pub(super) hashed: Hashed,
-    /// Each checkpoint's number, the hash before it, and its own. A roll-up has its first number and its last hash.
-    pub(super) starts: Vec<(u64, Hash, Hash)>,
+    pub(super) checkpoints: Checkpoints,
     /// The entry that each proof is for.
     pub(super) heads: Vec<u32>,
     /// For each aggregate, the proofs that name it.
     pub(super) uses: Vec<Vec<usize>>,
+}
+
+/// What checking a bundle's checkpoints has worked out.
+#[derive(Debug, Default)]
+pub(super) struct Checkpoints {
+    /// Each one's number, the hash before it, and its own. A roll-up has its first number and its last hash.
+    pub starts: Vec<(u64, Hash, Hash)>,
+    /// The roll-ups, by their places among those.
+    pub roll_ups: BTreeMap<usize, RollUp>,
 }
 
 impl Resolved {
@@ -43,14 +51,14 @@ impl Resolved {
         if lists_a_block_twice(&hashed) {
             return Err(Error::Corrupt);
         }
-        let (starts, graph) = (check_checkpoints(&hashed)?, &hashed.graph);
+        let (checkpoints, graph) = (check_checkpoints(&hashed)?, &hashed.graph);
         all_hold(&graph.opens, |opens| {
             opens.iter().all(|open| graph.network.admits(&Block::open(open.clone())).is_ok())
         })?;
 
         let heads = unanchored_heads(&graph.bodies, &graph.anchors).collect();
         let (proofs, aggregates) = (0..graph.proofs.len(), 0..graph.aggregates.len());
-        let mut bundle = Verified { hashed, starts, heads, uses: Vec::new() };
+        let mut bundle = Verified { hashed, checkpoints, heads, uses: Vec::new() };
         let failed = bundle.check_proofs(proofs.collect(), aggregates)?;
         // An aggregate that is passed on was checked by its holder, so it fails only for a wrong guess or a lie.
         if failed.iter().any(|aggregate| !bundle.hashed.graph.aggregates[*aggregate].other_heads.is_empty()) {
@@ -134,23 +142,27 @@ fn lists_a_block_twice(hashed: &Hashed) -> bool {
     })
 }
 
-pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)>, Error> {
+pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Checkpoints, Error> {
     let network = &hashed.graph.network;
     let (mut starts, mut claims, mut next) = (Vec::with_capacity(hashed.graph.checkpoints.len()), Vec::new(), None);
-    let mut chain = Chain::default();
+    let (mut chain, mut roll_ups, heads_hashes) = (Chain::default(), BTreeMap::new(), hash_roll_ups_heads(hashed)?);
     for (index, stub) in hashed.graph.checkpoints.iter().enumerate() {
         let start = stub.start.as_deref().copied().or(next).ok_or(Error::Corrupt)?;
-        let checkpoint = hashed.checkpoint(index, start);
-        if !checkpoint.is_well_formed() {
-            return Err(Error::Corrupt);
-        }
-        if let Some(roll_up) = hashed.roll_up(index, &checkpoint) {
+        if let Some(&(others, hash)) = stub.roll_up.as_deref() {
+            let ((first, prev), signature) = (start, stub.signature.as_deref().copied().unwrap_or_default());
+            let (last, heads_hash) = (first.saturating_add(others), heads_hashes[&index]);
+            let roll_up = RollUp { first, last, prev, hash, heads_hash, signature };
             if !roll_up.is_authentic(network) {
                 return Err(Error::Unproved);
             }
             next = Some((roll_up.last.wrapping_add(1), roll_up.hash));
             starts.push((roll_up.first, roll_up.prev, roll_up.hash));
+            roll_ups.insert(index, roll_up);
             continue;
+        }
+        let checkpoint = hashed.checkpoint(index, start);
+        if !checkpoint.is_well_formed() {
+            return Err(Error::Corrupt);
         }
         let hash = checkpoint.hash(network);
         next = Some((checkpoint.number.wrapping_add(1), hash));
@@ -169,7 +181,21 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)
         }
         batch.holds()
     })?;
-    Ok(starts)
+    Ok(Checkpoints { starts, roll_ups })
+}
+
+/// For each roll-up, by its place among the checkpoints.
+fn hash_roll_ups_heads(hashed: &Hashed) -> Result<BTreeMap<usize, Hash>, Error> {
+    let stubs = &hashed.graph.checkpoints;
+    let places = Vec::from_iter((0..stubs.len()).filter(|index| stubs[*index].roll_up.is_some()));
+    let hash = |index: usize| {
+        let heads = hashed.head_ids(index);
+        if !heads.is_sorted_by(|a, b| a.account < b.account) {
+            return Err(Error::Corrupt);
+        }
+        Ok((index, RollUp::hash_heads(&hashed.graph.network, &heads)))
+    };
+    if places.len() <= 1 { places.into_iter().map(hash).collect() } else { places.into_par_iter().map(hash).collect() }
 }
 
 fn all_hold<T: Sync>(claims: &[T], hold: impl Fn(&[T]) -> bool + Send + Sync) -> Result<(), Error> {
