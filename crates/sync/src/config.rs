@@ -165,6 +165,11 @@ impl Role {
         self == Self::Mesh
     }
 
+    /// It keeps a spare copy of a bundle that a neighbour is serving to somebody else.
+    pub fn keeps_spares(self) -> bool {
+        self == Self::Mesh
+    }
+
     /// A bundle waits for another that shares a tenth of its blocks, and not only for one that has most of them.
     pub fn shuns_overlap(self) -> bool {
         self == Self::Ledger

@@ -1,13 +1,14 @@
 //! A valley returns through a healthy neighbour's gateway, whose uplink is slower than the bridge.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use kestrel_device::{Message, SettlementState};
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{BlockId, Proof, Run, Signed, Verdict};
+use kestrel_proof::Evidence;
 use kestrel_sync::{Config, session, transfer};
 
 use super::SHARED;
@@ -140,6 +141,55 @@ fn a_gateway_keeps_counting_checkpoints_while_it_forwards_a_valleys_backlog() {
     let floor = (bundle / UPLINK + VALLEY.blocks.len() / 6 / ANCHORED_A_SECOND) as f64;
     watch.assert_prompt();
     assert!(uploaded <= bundle && took < 1.1 * floor, "{took} s, where the uplink needs {floor}");
+}
+
+#[test]
+fn the_ledger_takes_no_spare_copy_of_a_bundle_that_its_gateway_is_serving() {
+    let mut mesh = Mesh::new(&[Some(&*VALLEY), Some(&*VALLEY), Some(&*SHARED), Some(&*VALLEY)]);
+    mesh.make_ledger(LEDGER);
+    mesh.phones.iter_mut().for_each(|phone| phone.set_config(CONFIG));
+    mesh.join(LEDGER, GATEWAY, UPLINK);
+    mesh.until(|mesh| mesh.now >= JOINED);
+    let wanted = count_pieces(&mut mesh);
+    mesh.join(GATEWAY, FAR, BRIDGE);
+    mesh.until(|mesh| mesh.phones[FAR].lattice().len() as usize >= VALLEY.blocks.len());
+    assert!(wanted[FAR].get() > 0);
+    assert_eq!(wanted[LEDGER].get(), 0);
+}
+
+/// The gossip holds back the blocks of an account that has a backlog, so only its signed head tells the ledger of them.
+#[test]
+fn an_uploading_gateway_expedites_only_what_its_gossip_holds_back_and_without_bls_signatures() {
+    let (mut mesh, mut watch) = (bridge_to(&VALLEY), Watch::default());
+    mesh.until(|mesh| {
+        watch.step(mesh);
+        mesh.now >= JOINED * 5 / 2
+    });
+    let last_head = |history: &History| {
+        let (who, id, block) = history.blocks.last().cloned().unwrap();
+        let run = Run::with_proof(block, Some(Proof::Signed(mesh.fixture.key(who).sign_block(&id))));
+        (id, Message::Expedited(Evidence { runs: vec![run], ..Evidence::default() }))
+    };
+    let [(held_back, first), (passed, second)] = [&*VALLEY, &SHARED.rivals(395, 1..2)].map(last_head);
+    let mut heads = vec![first, second];
+    let expedited = Rc::new(RefCell::new(Vec::new()));
+    let seen = expedited.clone();
+    mesh.meddler = Box::new(move |from, message| {
+        if let (GATEWAY, Message::Expedited(evidence)) = (from, &message) {
+            seen.borrow_mut().extend(evidence.runs.iter().cloned());
+        }
+        [message].into_iter().chain(if from == FAR { heads.pop() } else { None }).collect()
+    });
+    mesh.until(|mesh| {
+        watch.step(mesh);
+        mesh.now >= JOINED * 3
+    });
+    watch.assert_prompt();
+    assert!(mesh.phones[LEDGER].lattice().len() < VALLEY.blocks.len() as u32, "the upload has ended");
+    assert!(mesh.phones[LEDGER].lattice().find(&passed).is_some());
+    let expedited = expedited.borrow();
+    assert!(!expedited.is_empty() && expedited.iter().all(|run| run.account == held_back.account), "{expedited:?}");
+    assert!(expedited.iter().all(|run| matches!(run.proof, Some(Proof::Signed(Signed { bls: None, .. })))));
 }
 
 /// The ledger signs at every chance, unless its device says that the feed is congested. Then it signs once a second.

@@ -151,6 +151,12 @@ impl Announcer {
         self.links.get(&peer).is_some_and(|link| link.pace.is_paced())
     }
 
+    pub fn is_sent_past_hold(&self, lattice: &Lattice<impl BlockStore>, peer: Peer, at: Ref) -> bool {
+        let Some(uploads) = self.links.get(&peer).and_then(|link| link.uploads.as_ref()) else { return false };
+        let is_told = uploads.is_announced(lattice, at) || self.fresh.iter().any(|news| news.at == at);
+        is_told && uploads.are_welcome() && uploads.may_pass_hold(lattice, at)
+    }
+
     pub fn is_deferred(&self, at: Ref) -> bool {
         self.deferred.contains_key(&at)
     }

@@ -196,6 +196,11 @@ impl Gossip {
         self.announcer.is_paced(peer)
     }
 
+    /// Whether this peer is the ledger, and is sent this block unasked although it has paused the gossip.
+    pub fn is_sent_past_hold(&self, lattice: &Lattice<impl BlockStore>, peer: Peer, at: Ref) -> bool {
+        self.announcer.is_sent_past_hold(lattice, peer, at)
+    }
+
     /// Whether this block has been announced only towards the ledger.
     pub fn is_deferred(&self, at: Ref) -> bool {
         self.announcer.is_deferred(at)

@@ -50,10 +50,13 @@ impl Uploads {
         *last = at.max(*last);
     }
 
+    pub fn is_announced(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
+        self.announced.get(&lattice.fields(at).account) >= Some(&at)
+    }
+
     /// Whether the ledger has nearly all that leads to a block, so that the gossip would fetch no part of a backlog for it.
     pub fn may_pass_hold(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
-        let is_at_ledger =
-            |at: Ref| lattice.is_anchored(at) || self.announced.get(&lattice.fields(at).account) >= Some(&at);
+        let is_at_ledger = |at: Ref| lattice.is_anchored(at) || self.is_announced(lattice, at);
         let is_short = lattice.lineage(at).take(LONGEST_PAST_HOLD + 1).any(is_at_ledger);
         if lattice.is_forked(lattice.fields(at).account) || !is_short {
             return false;

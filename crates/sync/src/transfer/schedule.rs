@@ -142,7 +142,7 @@ impl Swarm {
         match self.interest {
             Interest::Fetch if state.distance.is_none() => wanted = member.held.clone(),
             Interest::Fetch => wanted = all,
-            Interest::Serve if state.spare && state.is_whole() => wanted = all,
+            Interest::Serve if state.spare && state.is_whole() && self.role.keeps_spares() => wanted = all,
             Interest::Serve if self.duty.is_some() => {
                 let askers = self.members.iter().filter(|(asker, _)| self.is_route_for(**asker, peer));
                 askers.flat_map(|(_, member)| &member.owed).for_each(|piece| wanted.insert(*piece));
