@@ -1,6 +1,6 @@
 //! The order tags of 64 bits in a bundle: which sends have one, and their values.
 //!
-//! A value is random, so it takes its eight bytes. Its position takes under two bits, since a wallet tags its first send after a
+//! A value is random, so it takes its eight bytes. Its position takes three bits or less, since a wallet tags its first send after a
 //! start: that tends to follow a long pause, and has the exact minute. See `journal/bytes-of-the-order-tags.md`.
 
 use kestrel_coder::{Bodies, Coder, Entry, Guess, end_of_day};
