@@ -151,6 +151,8 @@ These twelve decisions shape everything else.
 | | [power-cut-waiting](power-cut-waiting.md) | After a power cut, far nodes are asked late, and a starting gateway keeps its queries off the uplink. |
 | | [uploading-gateway](uploading-gateway.md) | A gateway forwards a bundle as it arrives, and gets its checkpoints as bare heads. |
 | | [roll-ups](roll-ups.md) | One signature stands for an hour of checkpoints, which follow later. The merge with an anchored valley takes 473 s, and not 563. |
+| | [bytes-of-the-order-tags](bytes-of-the-order-tags.md) | Tags of 64 bits are over a fifth of a bundle, and only their positions compress. |
+| | [uplink-and-the-last-byte](uplink-and-the-last-byte.md) | Blocks are anchored in order of arrival, and the uplink carries no spare copy and no sale twice. |
 | | [thin-uplink](thin-uplink.md) | The ledger pushes small deltas, several checkpoints at a time. |
 | **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |
 | | [provenance](provenance.md) | "Hand it over" asks what a payment would move without the known cheats. |
