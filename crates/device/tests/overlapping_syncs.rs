@@ -294,6 +294,32 @@ fn with_no_room_for_that_payment_she_waits_and_the_next_start_has_it() {
     }
 }
 
+/// The log may have room for other entries, which then come before those of the payment.
+#[test]
+fn that_payment_comes_back_once_there_is_room_whatever_was_written_meanwhile() {
+    for (kinds, is_restarted) in KINDS.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
+        for room in (0..1500).step_by(100) {
+            let mut hamlet = Hamlet::new(kinds);
+            let (send, mut disk) = lose_the_wallet_logs_write(&mut hamlet);
+            disk.set_room(Some(0));
+            hamlet.restart(PAYER, disk.clone(), hamlet.guards[PAYER].copy());
+            disk.set_room(Some(room));
+            hamlet.mesh.wait(10);
+            if is_restarted {
+                disk = disk.copy();
+                disk.set_room(None);
+                hamlet.restart(PAYER, disk, hamlet.guards[PAYER].copy());
+            } else {
+                disk.set_room(None);
+                hamlet.mesh.wait(5);
+            }
+            assert_eq!(hamlet.mesh[PAYER].already_paid(&hamlet.order), Ok(Some(send)), "{kinds} {room} {is_restarted}");
+            assert!(!hamlet.mesh[PAYER].may_sign(), "she has heard no peer");
+            hamlet.assert_ends_well(Some(send));
+        }
+    }
+}
+
 #[test]
 fn a_backup_from_just_before_a_payment_is_still_an_old_disk() {
     for kinds in KINDS {

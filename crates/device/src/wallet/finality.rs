@@ -242,6 +242,13 @@ impl<D: Disk> Wallet<D> {
         self.read_old_disk_record(node, cx);
     }
 
+    /// Her last block has come from the guard, and is no sign of an old disk.
+    pub(crate) fn count_last_block_as_on_disk(&mut self, node: &Node<D>) {
+        if let (Some(account), Some(last)) = (&mut self.account, node.role.view().last_block()) {
+            account.earlier_finality.seq_at_start = last.seq;
+        }
+    }
+
     pub(crate) fn poll_earlier_finality(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
         let (may_sign, Some(account)) = (self.may_sign(node), &self.account) else { return };
         let mut at_ready = account.earlier_finality.at_ready;

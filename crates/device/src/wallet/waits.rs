@@ -128,6 +128,7 @@ fn is_store_caught_up<D: Disk>(node: &Node<D>) -> bool {
 
 impl<D: Disk> Wallet<D> {
     pub(crate) fn poll_waits(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        self.retry_redo(node, cx);
         self.restore_guarded_receives(node, cx);
         self.keep_returned_blocks(node, cx);
         self.restore_from_neighbours(node, cx);

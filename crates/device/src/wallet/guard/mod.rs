@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use kestrel_lattice::{BlockId, Hash, Network, Run};
-use kestrel_store::{Disk, Written};
+use kestrel_store::Disk;
 use kestrel_sync::Timer;
 use kestrel_wallet::{LogEntry, Owner, Readiness, RunSource};
 
@@ -36,7 +36,7 @@ pub(crate) struct Guard<D> {
     written: Record,
     /// Whether the file still has a [`Redo`] that the wallet log no longer needs, or lacks the latest receives.
     is_incomplete: bool,
-    /// One for which the wallet log had no room at the start. It stays for the next start, unless she signs.
+    /// One for which the wallet log had no room at the start. It stays in the file, and each flush tries again.
     unlogged: Option<Redo>,
     /// Whether a write has failed since the last one, and may have torn the file.
     is_unwritable: bool,
@@ -64,9 +64,7 @@ impl<D: Disk> Wallet<D> {
         let (mut unlogged, mut has_redo) = (None, false);
         for redo in others.iter().chain([&bytes]).filter_map(|bytes| file::decode_redo(&network, bytes)) {
             has_redo = true;
-            if self.redo(node, cx, &redo)? == Written::NoRoom {
-                unlogged = Some(redo);
-            }
+            unlogged = self.redo(node, cx, &redo)?.or(unlogged);
         }
         let owner = self.owner().expect("it was just read");
         let logged = owner.last_logged();

@@ -12,7 +12,8 @@ use std::io;
 use std::ops::Range;
 
 use kestrel_lattice::{Block, BlockId, Hash, Network, SecretKey};
-use kestrel_store::{Disk, Written};
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
 use kestrel_wallet::LogEntry;
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +25,14 @@ const MOST_ENTRIES: usize = 4;
 /// The entries of the wallet log that one sync was to make durable.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Redo {
-    /// How many entries the log had before them, and the first bytes of the hash of its last block.
-    first: u32,
+    /// How many entries the log had before them. None once a start has found that they fit there, and had no room for them.
+    first: Option<u32>,
+    /// The first bytes of the hash of the log's last block before them.
     after: [u8; 8],
     entries: Vec<Entry>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Entry {
     /// Signatures would fill a quarter of the sector, and signing again gives the same ones.
     Signed {
@@ -47,6 +49,10 @@ impl Entry {
             LogEntry::Signed { block, request, recovered, .. } => Self::Signed { block, request, recovered },
             other => Self::Other(other),
         }
+    }
+
+    fn is_block(&self) -> bool {
+        matches!(self, Self::Signed { .. })
     }
 
     fn for_log(&self, network: &Network, key: &SecretKey) -> LogEntry {
@@ -79,14 +85,13 @@ impl LatestEntries {
         self.entries.push_back((last_logged, Entry::of(entry)));
     }
 
-    /// None unless these are few, and end in a block that is not the log's first.
+    /// None unless these are few, and have one block, which is not the log's first.
     pub(super) fn redo(&self, unsynced: Range<u32>) -> Option<Redo> {
         let skipped = self.entries.len().checked_sub(unsynced.len())?;
         let (Some(after), _) = self.entries.get(skipped)? else { return None };
         let entries = Vec::from_iter(self.entries.range(skipped..).map(|(_, entry)| entry.clone()));
-        let is_signed = |entry: &Entry| matches!(entry, Entry::Signed { .. });
-        if entries.iter().any(is_signed) {
-            Some(Redo { first: unsynced.start, after: prefix(after), entries })
+        if entries.iter().filter(|entry| entry.is_block()).count() == 1 {
+            Some(Redo { first: Some(unsynced.start), after: prefix(after), entries })
         } else {
             None
         }
@@ -97,37 +102,76 @@ fn prefix(id: &BlockId) -> [u8; 8] {
     *id.hash.0.first_chunk().expect("a hash is longer")
 }
 
-impl<D: Disk> Wallet<D> {
-    /// Gives the wallet log those of these entries that a power cut has taken from its end, and starts the owner afresh from it.
-    /// The device must have no links.
-    pub(super) fn redo(&mut self, node: &mut Node<D>, cx: &mut Context<D>, redo: &Redo) -> io::Result<Written> {
-        let at_start = self.account.as_ref().expect("only an owner has a guard").latest.at_start;
-        let Some(kept) = at_start.checked_sub(redo.first).filter(|kept| (*kept as usize) < redo.entries.len()) else {
-            return Ok(Written::Done);
-        };
-        let (logged, network) = (self.read_wallet_log(cx)?, node.role.network());
-        let account = self.account.as_mut().expect("it was just read");
-        let entries = Vec::from_iter(redo.entries.iter().map(|entry| entry.for_log(network, &cx.identity.key)));
-        let (kept, lost) = entries.split_at(kept as usize);
-
-        // This start may have added entries of its own.
-        let added = account.log.unsynced().end.saturating_sub(at_start) as usize;
-        let Some(before) = logged[..logged.len().saturating_sub(added)].strip_suffix(kept) else {
-            return Ok(Written::Done);
-        };
+impl Redo {
+    /// Those of its entries that a log lacks, which had `at_start` entries when it was opened and `added` more since.
+    /// None unless the log ends where they begin, or among them.
+    fn lost_from(&self, log: &[LogEntry], at_start: u32, added: usize, network: &Network) -> Option<&[Entry]> {
+        let (mut before, mut lost) = (log, &self.entries[..]);
+        if let Some(first) = self.first {
+            let kept;
+            (kept, lost) = self.entries.split_at_checked(at_start.checked_sub(first)? as usize)?;
+            let tail;
+            (before, tail) =
+                log[..log.len().checked_sub(added)?].split_at_checked(log.len().checked_sub(added + kept.len())?)?;
+            if !tail.iter().map(Entry::of).eq(kept.iter().cloned()) {
+                return None;
+            }
+        }
         let last_block = before.iter().rev().find_map(|entry| match entry {
             LogEntry::Signed { block, .. } => Some(network.id(block)),
             _ => None,
         });
-        if last_block.is_none_or(|id| prefix(&id) != redo.after) {
-            return Ok(Written::Done);
-        }
+        if prefix(&last_block?) == self.after && !lost.is_empty() { Some(lost) } else { None }
+    }
 
-        tracing::info!("a crash took the last entries of the wallet log, and the guard has given them back");
-        let has_room = lost.iter().all(|entry| account.log.write(entry).is_ok());
+    /// What is kept of these entries until the log has room. Others may overtake them, and would outdate all but the payment.
+    fn postponed(&self, entries: &[Entry]) -> Option<Self> {
+        let is_of_payment = |entry: &&Entry| entry.is_block() || matches!(entry, Entry::Other(LogEntry::ForSale(..)));
+        let entries = Vec::from_iter(entries.iter().filter(is_of_payment).cloned());
+        if entries.iter().any(Entry::is_block) { Some(Self { first: None, after: self.after, entries }) } else { None }
+    }
+}
+
+impl<D: Disk> Wallet<D> {
+    /// Gives the wallet log those of these entries that a power cut has taken from its end, and starts the owner afresh from it.
+    /// Returns what the disk has no room for. The device must have no links.
+    pub(super) fn redo(&mut self, node: &mut Node<D>, cx: &mut Context<D>, redo: &Redo) -> io::Result<Option<Redo>> {
+        let (log, network) = (self.read_wallet_log(cx)?, node.role.network());
+        let account = self.account.as_mut().expect("only an owner has a guard");
+        let at_start = account.latest.at_start;
+        let added = account.log.unsynced().end.saturating_sub(at_start) as usize;
+        let Some(lost) = redo.lost_from(&log, at_start, added, network) else { return Ok(None) };
+
+        tracing::info!("a crash took the last entries of the wallet log, and the guard has them");
+        let refused =
+            lost.iter().position(|entry| account.log.write(&entry.for_log(network, &cx.identity.key)).is_err());
         account.sync()?;
         self.account = None;
         self.open_account(node, cx)?;
-        Ok(if has_room { Written::Done } else { Written::NoRoom })
+        Ok(refused.and_then(|first| redo.postponed(&lost[first..])))
+    }
+
+    /// Writes the entries that the start had no room for, unless the owner no longer waits for their block.
+    pub(crate) fn retry_redo(&mut self, node: &mut Node<D>, cx: &mut Context<D>) {
+        let (Some(guard), Some(account)) = (&mut self.guard, &mut self.account) else { return };
+        let Some(redo) = &mut guard.unlogged else { return };
+        if account.owner.later_block() != guard.record.block {
+            (guard.unlogged, guard.is_incomplete) = (None, true);
+            return;
+        }
+        while let Some(entry) = redo.entries.first() {
+            let network = node.role.network();
+            if account.write(network, entry.for_log(network, &cx.identity.key)).is_err() {
+                cx.clock.wake_after(Timer::Retry);
+                return;
+            }
+            redo.entries.remove(0);
+        }
+        cx.note_sync(account.sync());
+        (guard.unlogged, cx.has_news) = (None, true);
+        self.insert_own_blocks(node, cx, None);
+        self.count_last_block_as_on_disk(node);
+        // It is no block of this run, and does not show that she has heard her peers.
+        self.compare_again(node, cx);
     }
 }
