@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, Domain, Handover, Hash, Network, SecretKey, Signature};
 
+const HEADS_HASHED_AT_ONCE: usize = 1024;
+
 /// Anchors some heads, and the blocks before them in their accounts.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -47,8 +49,16 @@ impl Checkpoint {
     pub fn hash(&self, network: &Network) -> Hash {
         let mut hasher = network.hasher(b'c');
         hasher.update(&self.number.to_le_bytes()).update(&self.prev.0);
-        for head in &self.heads {
-            hasher.update(&head.account.0).update(&head.seq.to_le_bytes()).update(&head.hash.0);
+        // BLAKE3 is several times as quick when it is given many kilobytes at once.
+        let mut bytes = Vec::new();
+        for heads in self.heads.chunks(HEADS_HASHED_AT_ONCE) {
+            bytes.clear();
+            for head in heads {
+                [&head.account.0[..], &head.seq.to_le_bytes(), &head.hash.0]
+                    .into_iter()
+                    .for_each(|it| bytes.extend(it));
+            }
+            hasher.update(&bytes);
         }
         Hash(hasher.finalize().into())
     }

@@ -3,6 +3,7 @@
 //! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::update`]
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
+mod account_sets;
 mod anchor;
 mod backlogs;
 mod chain;
@@ -38,6 +39,7 @@ mod winner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
+use account_sets::{AccountSet, PrefixIndex};
 pub use backlogs::{Comparison, HeadKey, NamedHead, NamedHeads};
 use chain::WinnerChain;
 pub use chain::Winners;
@@ -75,7 +77,7 @@ pub struct Lattice<S> {
     store: S,
     accounts: Vec<Account>,
     /// The accounts that have blocks. Their addresses are hashes of enrolled keys, so hardly any share a prefix.
-    by_prefix: BTreeSet<(u64, Acct)>,
+    by_prefix: PrefixIndex,
     /// The addresses that sends only name. A cheat can choose these freely, so no search by prefix sees them.
     payees: BTreeMap<Address, Acct>,
     /// For each account, how many addresses were first named by one of its sends. Those before a snapshot are not counted.
@@ -102,7 +104,7 @@ pub struct Lattice<S> {
     /// Accounts whose `effective` may be short of their `chain`.
     rewound: VecDeque<Acct>,
     /// Accounts whose `anchored` is short of their `chain`.
-    unanchored: BTreeSet<Acct>,
+    unanchored: AccountSet,
     /// Accounts that have forked, or that have two winning receives of one id.
     /// Each `close`, and each block that follows one.
     past_close: BTreeSet<(Acct, Ref)>,
@@ -177,7 +179,7 @@ impl<S: BlockStore> Lattice<S> {
         Self {
             network,
             accounts: (0..addresses).map(|_| Account::default()).collect(),
-            by_prefix: BTreeSet::new(),
+            by_prefix: PrefixIndex::with_capacity(addresses as usize),
             payees: BTreeMap::new(),
             new_payees: Counts::default(),
             first_unnamed: 0,
@@ -193,7 +195,7 @@ impl<S: BlockStore> Lattice<S> {
             liens: BTreeMap::new(),
             withheld: BTreeMap::new(),
             rewound: VecDeque::new(),
-            unanchored: BTreeSet::new(),
+            unanchored: AccountSet::default(),
             past_close: BTreeSet::new(),
             conflicted: BTreeSet::new(),
             repeaters: BTreeSet::new(),
@@ -390,7 +392,7 @@ impl<S: BlockStore> Lattice<S> {
         if !std::mem::replace(&mut self.of_mut(record.account).has_blocks, true) {
             let address = self.address(record.account);
             self.payees.remove(&address);
-            self.by_prefix.insert((address.prefix(), record.account));
+            self.by_prefix.insert(address.prefix(), record.account);
             if address == self.network.agency_address() {
                 self.succession.agency = Some(record.account);
             }

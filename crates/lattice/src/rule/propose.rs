@@ -108,7 +108,7 @@ impl<S: BlockStore> Lattice<S> {
 
         // In a backlog most accounts get no turn, so where an account must stop is worked out only at its first.
         let turn = |at: Ref, end: Option<u32>| Reverse((self.bulk.contains(at), at, end));
-        let first_turn = |&account| Some(turn(*self.unanchored(account).first()?, None));
+        let first_turn = |account| Some(turn(*self.unanchored(account).first()?, None));
         let mut turns: BinaryHeap<_> = self.unanchored.iter().filter_map(first_turn).collect();
         while order.len() < most
             && let Some(Reverse((_, at, end))) = turns.pop()
@@ -127,8 +127,8 @@ impl<S: BlockStore> Lattice<S> {
     /// The winning sends that are waiting, oldest first.
     pub fn waiting_sends(&self) -> impl Iterator<Item = Ref> {
         // One key can leave any number of anchored receives waiting, so the search goes by account.
-        let accounts = self.unanchored.iter().filter(|account| self.of(**account).waiting_sends > 0);
-        let winners = accounts.flat_map(|account| self.unanchored(*account)).copied();
+        let accounts = self.unanchored.iter().filter(|account| self.of(*account).waiting_sends > 0);
+        let winners = accounts.flat_map(|account| self.unanchored(account)).copied();
         let mut sends: Vec<Ref> = winners.filter(|at| self.is_waiting_send(*at)).collect();
         sends.sort_unstable();
         sends.into_iter()
@@ -137,8 +137,8 @@ impl<S: BlockStore> Lattice<S> {
     /// Each account's waiting sends, up to the first that is not due.
     fn first_waiting_sends(&self, is_due: impl Fn(Ref) -> bool) -> BTreeSet<Ref> {
         let mut sends = BTreeSet::new();
-        for account in self.unanchored.iter().filter(|account| self.of(**account).waiting_sends > 0) {
-            let waiting = self.unanchored(*account).iter().copied().filter(|at| self.is_waiting_send(*at));
+        for account in self.unanchored.iter().filter(|account| self.of(*account).waiting_sends > 0) {
+            let waiting = self.unanchored(account).iter().copied().filter(|at| self.is_waiting_send(*at));
             sends.extend(waiting.take_while(|send| is_due(*send)));
         }
         sends

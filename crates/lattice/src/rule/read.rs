@@ -112,10 +112,8 @@ impl<S: BlockStore> Lattice<S> {
     /// The number of an address that some held block mentions.
     pub fn account(&self, address: &Address) -> Option<Acct> {
         let prefix = address.prefix();
-        // A range with one end takes one descent of the tree, and this is the commonest look-up of all.
-        let alike = self.by_prefix.range((prefix, Acct(0))..).take_while(|(other, _)| *other == prefix);
-        alike
-            .map(|(_, account)| *account)
+        self.accounts_in(prefix..=prefix)
+            .map(|(_, account)| account)
             .find(|account| self.address(*account) == *address)
             .or_else(|| self.payees.get(address).copied())
     }
@@ -127,7 +125,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are not.
     pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = (u64, Acct)> {
-        self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()
+        self.by_prefix.range(prefixes)
     }
 
     /// Those of [`Lattice::accounts_in`] whose address starts with these bytes, of which the first eight count.

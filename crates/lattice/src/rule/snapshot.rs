@@ -144,8 +144,12 @@ impl<S: BlockStore> Lattice<S> {
             self.network.with_handover(self.checkpoints.handover.map(|index| self.store.checkpoint(index)).as_ref());
         let those =
             |is: fn(&Account) -> bool| (0..).map(Acct).zip(&accounts).filter(move |(_, it)| is(it)).map(|it| it.0);
-        self.unanchored = those(|account| account.anchored < account.chain.len()).collect::<BTreeSet<_>>();
-        self.by_prefix = those(|account| account.has_blocks).map(|it| (self.address(it).prefix(), it)).collect();
+        self.unanchored = those(|account| account.anchored < account.chain.len()).collect();
+        let mut prefixes =
+            Vec::from_iter(those(|account| account.has_blocks).map(|it| (self.address(it).prefix(), it)));
+        // In any other order, each would wait for its bucket to come from memory.
+        prefixes.sort_unstable();
+        prefixes.into_iter().for_each(|(prefix, account)| self.by_prefix.insert(prefix, account));
         self.accounts = accounts;
         Some(seen)
     }

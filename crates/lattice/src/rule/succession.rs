@@ -123,8 +123,8 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The same with the accounts that are not anchored yet.
     pub fn enrolled_by(&self, registrar: &Address) -> u32 {
-        let new = self.unanchored.iter().filter(|account| self.anchored(**account) == 0);
-        let counted = new.filter_map(|account| self.quota_for(*account)).filter(|(other, _)| other == registrar);
+        let new = self.unanchored.iter().filter(|account| self.anchored(*account) == 0);
+        let counted = new.filter_map(|account| self.quota_for(account)).filter(|(other, _)| other == registrar);
         self.anchored_by_registrar(registrar).saturating_add(counted.count() as u32)
     }
 
@@ -155,7 +155,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Every account that has a winning send which is not applied, and others. Some are repeated.
     pub(crate) fn accounts_that_may_be_short(&self) -> impl Iterator<Item = Acct> {
-        self.liens.keys().chain(&self.unanchored).copied()
+        self.liens.keys().copied().chain(self.unanchored.iter())
     }
 
     /// The agency's [grants for sends](crate::debts::GrantForSend) to an account, and that account's returns, winning or not.

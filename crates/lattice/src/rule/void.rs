@@ -105,7 +105,7 @@ impl<S: BlockStore> Lattice<S> {
     fn unproved_since_handover(&self) -> BTreeSet<Ref> {
         let Some(carrier) = self.checkpoints.handover else { return BTreeSet::new() };
         let first_later = self.store.blocks_before(carrier);
-        let winners = self.unanchored.iter().flat_map(|account| self.unanchored(*account));
+        let winners = self.unanchored.iter().flat_map(|account| self.unanchored(account));
         let unanchored = winners.chain(self.others.values()).copied();
         let mut unproved: BTreeSet<Ref> =
             unanchored.filter(|at| at.0 < first_later && self.fields(*at).seq > 0).collect();
