@@ -21,8 +21,9 @@ pub trait Item {
 
 /// Hashes the contents of an item, in a domain apart from that of inner nodes.
 pub(crate) fn hash_item(contents: &impl Serialize) -> Hash {
-    let bytes = postcard::to_stdvec(contents).expect("plain data always serialises");
-    Hash(blake3::keyed_hash(b"kestrel 2027 Merkle tree: item..", &bytes).into())
+    let mut buffer = [0; 512];
+    let bytes = postcard::to_slice(contents, &mut buffer).expect("an item has no list, and is half as long at most");
+    Hash(blake3::keyed_hash(b"kestrel 2027 Merkle tree: item..", bytes).into())
 }
 
 fn hash_pair(pair: [Hash; 2]) -> Hash {
@@ -89,6 +90,13 @@ impl<V: Copy> MerkleMap<V> {
     pub fn insert(&mut self, item: &impl Item, value: V) {
         let key = item.key();
         self.set(0, &key, Some(Entry { key, hash: item.hash(), value }));
+    }
+
+    /// Adds or replaces many items, whose keys differ. That is quickest if they are all in one small part of the tree.
+    pub fn insert_all(&mut self, items: &[impl Item], value: V) {
+        let mut entries = Vec::from_iter(items.iter().map(|item| Entry { key: item.key(), hash: item.hash(), value }));
+        entries.sort_unstable_by_key(|entry| entry.key);
+        self.set_all(0, &entries);
     }
 
     /// Removes an item, if it is there.
@@ -180,6 +188,20 @@ impl<V: Copy> MerkleMap<V> {
         };
         if matches!(self.below, Below::Bucket(_)) != (self.len() <= BUCKET) {
             *self = Self::of(&self.entries().copied().collect::<Vec<_>>(), depth);
+        }
+    }
+
+    fn set_all(&mut self, depth: usize, sorted: &[Entry<V>]) {
+        match &mut self.below {
+            _ if sorted.is_empty() => {}
+            Below::Bucket(held) if held.is_empty() => *self = Self::of(sorted, depth),
+            Below::Bucket(_) => sorted.iter().for_each(|entry| self.set(depth, &entry.key, Some(*entry))),
+            Below::Branch(halves) => {
+                for (half, sorted) in halves.iter_mut().zip(split(sorted, depth, |entry| &entry.key)) {
+                    half.set_all(depth + 1, sorted);
+                }
+                (self.len, self.hash) = (halves[0].len + halves[1].len, None);
+            }
         }
     }
 
@@ -414,6 +436,12 @@ mod tests {
             let mut fresh = MerkleMap::default();
             model.iter().for_each(|(key, value)| fresh.insert(&Pair(*key, *value), ()));
             prop_assert_eq!(fresh.root(), tree.root());
+            let (items, mut in_parts) = (Vec::from_iter(model.iter().map(|(key, value)| Pair(*key, *value))), MerkleMap::default());
+            for part in items.chunks(1 + asked.len()).chain([&items[..items.len() / 2]]) {
+                in_parts.insert_all(part, ());
+                in_parts.root();
+            }
+            prop_assert_eq!((in_parts.root(), in_parts.len()), (tree.root(), tree.len()));
 
             let keys = |keys: &[u8]| keys.iter().map(|key| Pair(key / 4, 0).key()).collect();
             let (first, second) = asked.split_at(asked.len() / 2);

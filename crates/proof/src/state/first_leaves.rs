@@ -40,11 +40,8 @@ impl FirstLeaves {
 
     /// Moves one subtree's leaves into the tree. Returns how many those were.
     pub fn insert_subtree(&mut self, tree: &mut MerkleMap<()>) -> usize {
-        let Some((_, mut leaves)) = self.0.pop_first() else { return 0 };
-        leaves.sort_unstable_by_key(|leaf| leaf.key);
-        for leaf in &leaves {
-            tree.insert(leaf, ());
-        }
+        let Some((_, leaves)) = self.0.pop_first() else { return 0 };
+        tree.insert_all(&leaves, ());
         leaves.len()
     }
 }

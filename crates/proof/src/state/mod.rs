@@ -25,6 +25,8 @@ const BLOCK_WORK: usize = 4;
 const LEAF_WORK: usize = 16;
 /// The part of that which goes on inserting a leaf of a new tree.
 const FIRST_INSERT_WORK: usize = 8;
+/// The heads of so many accounts are fetched from memory together, since they lie all over the log.
+const LEAVES_AT_ONCE: usize = 64;
 
 /// The tree.
 pub struct State {
@@ -152,9 +154,18 @@ impl State {
             self.lists.resolve_next(lattice, &mut self.changed);
             return BLOCK_WORK;
         }
-        let Some(account) = self.changed.pop_first() else {
+        if self.changed.is_empty() {
             return FIRST_INSERT_WORK * self.first_leaves.insert_subtree(&mut self.accounts);
-        };
+        }
+        let count = budget.div_ceil(LEAF_WORK).min(LEAVES_AT_ONCE);
+        let accounts = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(count));
+        let head_of = |account: &Acct| lattice.winner(*account, self.height(*account).checked_sub(1)?);
+        lattice.store().warm(&Vec::from_iter(accounts.iter().filter_map(head_of)));
+        accounts.into_iter().map(|account| self.hash_leaf(lattice, account)).sum()
+    }
+
+    /// Returns the cost.
+    fn hash_leaf(&mut self, lattice: &Lattice<impl BlockStore>, account: Acct) -> usize {
         self.lists.rehash(account);
         let Some(leaf) = self.leaf(lattice, account, &[], 0) else { return LEAF_WORK };
         if self.accounts.is_empty() {
