@@ -17,6 +17,9 @@ use crate::{Error, File};
 pub const COMMIT_MARKS: [[u8; 8]; 2] = [*b"kestrel\n", *b"kestrel+"];
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
 const SPILL: usize = 1 << 20;
+/// Recovery fetches so many bytes from memory together.
+const READ_AHEAD: usize = 32 << 10;
+const CACHE_LINE: usize = 64;
 
 /// Reads panic if the file changes underneath.
 pub struct Segment<F> {
@@ -60,7 +63,13 @@ impl<F: File> Segment<F> {
         let (bytes, mut lists) = (file.bytes(), <[Vec<u32>; 4]>::default());
         let (mut at, mut committed, mut whole, mut caught_up) = (0, (0, 0), (0, 0), false);
         let (mut ends, mut was_caught_up) = ([0; 4], false);
+        let mut fetched = 0;
         while let Some(entry) = Entry::at(&bytes[at..]).filter(|_| at < end) {
+            if at >= fetched {
+                // Each entry says where the next begins, so this loop would wait for memory once for each.
+                fetched = bytes.len().min(at + READ_AHEAD);
+                std::hint::black_box(bytes[at..fetched].iter().step_by(CACHE_LINE).fold(0, |sum, byte| sum ^ byte));
+            }
             match (entry.tag, List::of(entry.tag)) {
                 (_, Some(list)) => lists[list as usize].push(units(at)),
                 (Tag::Commit, _) => {
