@@ -6,14 +6,17 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import rigs
 from rigs.cases import case, main
+from rigs.quota import restart_under_quota
 from rigs.sales import show_request, till
 from rigs.waiting import need
 from rigs.waived_debts import forget_the_road
-from rigs.world import running
+from rigs.world import running, settled
+from slow_hardware import restart_on_slow_disk
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
 import lost_writes
@@ -93,6 +96,45 @@ def torn_write_makes_a_light_stall_disown_her_claim(binary: Path, trigger: bool)
         last = stall.advice(sale)["advice"]
         seen = f"the sale is {entry['advice']} ({entry['check']}), her till says {at_till}, and once final it is {last}"
         return (entry["advice"], at_till, last) == ("accept",) * 3, seen
+
+
+@case
+def power_cut_and_a_full_disk_leave_a_payer_waiting_for_good(binary: Path, trigger: bool) -> tuple[bool, str]:
+    """The power fails while a send is synced, and the wallet log loses it. Her disk is full when she starts. She
+    makes room and restarts, with the trigger only once she has been paid in between."""
+    with running(binary, "p-G s-G") as mesh, ThreadPoolExecutor() as pool:
+        payer, stall = mesh["p s"]
+        full = restart_under_quota(mesh, payer)
+        delay = restart_on_slow_disk(mesh, payer)
+        payer.pay(stall, 7)
+        settled(payer)
+        time.sleep(5)
+        log = payer.data / f"wallet-{payer.address}.log"
+        delay.write_bytes(bytes(3000))
+        growth = pool.submit(await_growth, log)
+        time.sleep(0.5)
+        pool.submit(payer.ask, "payments", {"to": stall.address, "amount": 500}, "rice")
+        synced = growth.result()
+        time.sleep(1)
+        payer.kill()
+        delay.unlink()
+        os.truncate(log, synced)
+        full.touch()
+        payer.start()
+        need(payer.status, "start")
+        time.sleep(5)
+        if trigger:
+            full.unlink()
+        stall.pay(payer, 5)
+        time.sleep(10)
+        payer.stop()
+        full.unlink(missing_ok=True)
+        payer.start()
+        status, answer = payer.order(stall, 500, "rice", seconds=125)
+        return (
+            status == 201,
+            f"her order gets {status} {answer.get('code')}, and she waits for {payer.status()['waits_for']}",
+        )
 
 
 if __name__ == "__main__":
