@@ -47,6 +47,23 @@ The guess is refined by the segment's earlier tags, the pause before the send, t
 
 Only bundles of version 5 change, and no release has stored one. The test is `the_position_of_a_tag_is_nearly_free_if_the_dates_show_the_start`.
 
+## Other economies
+`merge.py --agree-only` on `unlike.py`'s economies at a tenth, seed 7719. The three versions ran side by side on four cores, twice, with other losses. Every dump passed the rule. The bytes are the second run's.
+
+| | 7fb22dc0, s | 5875254e, s | Now, s | KB, in that order |
+|---|---|---|---|---|
+| forks | 22.4, 21.5 | 26.0, 25.2 | 26.0, 25.0 | 355, 403, 397 |
+| five | 23.4, 23.4 | 24.1, 24.0 | 24.1, 23.8 | 296, 376, 363 |
+| noise | 21.4, 19.7 | 23.9, 23.3 | 24.2, 23.3 | 313, 358, 354 |
+| seldom | 11.9, 12.6 | 20.1, 18.4 | 20.5, 18.5 | 131, 194, 193 |
+| hamlets | 21.6, 20.5 | 31.1, 29.9 | 30.9, 29.3 | 309, 441, 431 |
+| market | 11.8, 11.9 | 13.5, 13.0 | 13.8, 13.0 | 164, 180, 176 |
+| chain | 6.1, 4.4 | 9.1, 7.7 | 8.0, 7.8 | 42, 110, 110 |
+| clique | 4.9, 4.5 | 6.3, 4.7 | 6.3, 4.7 | 46, 48, 48 |
+
+No run is over 0.4 s slower than at 5875254e, and the bytes are up to 3% fewer. **All are still slower than at 7fb22dc0.**
+`chain` grew most. We infer that the longer use of tags is the cause there, since all its payments are in one minute.
+
 ## What stands in the way
 **The floors have moved past both aims.** Side a's bundle needs 468 s of the bridge, so agreement cannot come before 476 s. Side b's needs 848 s of the uplink, so finality cannot come before 888 s, with no sale on it.
 
@@ -61,5 +78,5 @@ Only bundles of version 5 change, and no release has stored one. The test is `th
 | Shape, order, proofs and aggregates | 400 | |
 
 ## Wrong guesses
-- We took the longer use of tags for a large part of the cost. It is a thousandth of the tags.
+- We took the longer use of tags for a large part of the cost. In `halves` it is a thousandth of the tags.
 - We hoped for 1% from the link. Headers and loss alone leave 93.5% of it, and the uplink delivers 92.4%. Datagrams of 1,472 bytes would add 0.8%, and [do not fit every path](b24-smaller-datagrams.md).
