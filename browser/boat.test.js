@@ -68,3 +68,20 @@ test("one file makes a newcomer payable, and the answer brings her grant", async
     await sees(kiosk.page, ".boat-read .note.bad", refusal);
   }
 });
+
+test("an erased phone that enrols again is listed until its kiosk has been told", async (t) => {
+  const office = await new Office(t).install();
+  const { desk, agency, rig } = office;
+  const kiosk = await office.kiosk("Upper valley", 10);
+  rig.run("key new --key leaver.key");
+  const applicant = { key: rig.run("key public --key leaver.key"), household: { name: "Amina", members: 1 } };
+  const { address } = await agency.call("enrolments", applicant);
+  await until(() => agency.call("erasures", { accounts: [address] }));
+  await sees(desk, "#notices", "not yet safe");
+  await kiosk.node.call("enrolments", applicant);
+  await click(kiosk.page, /^Enrol$/);
+  await office.carryList(kiosk.page);
+  await sees(desk, ".doubt", /enrolled the same phone again.*Upper valley/s);
+  await click(desk, "The kiosk has been told");
+  await until(async () => (await desk.locator(".doubt").count()) === 0);
+});

@@ -18,6 +18,6 @@ It also took a flipped bit in a decision for the end of an exclusion, and record
 Every start reads the agency's chain into its index, which the first round or report did before.
 Three rounds of 100,000 with 2,000 exclusions took 14.4 to 15.4 s of the agency's processor time, and 15.4 to 16.6 s before (debug builds, side by side on a busy machine). The first start took 9 s with those 2,000 records, and 7 s before.
 **What remains.** A record that no other device has yet goes with the disk, and the console says so until then. Corrections are not on the chain, since they are personal details.
-An old disk that overrules its wait numbers steps afresh. If the lost disk had excluded a household and let it in again, that outranks a new exclusion which is made before the chain is back.
+A later test [found more](regressions-of-the-records.md).
 
 **Tests.** The three `old_disk_` cases of `unsaved_books.py`, and `later_changes.py`, which tries each order of changes on an old disk and on old books.

@@ -355,3 +355,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [An erased household that enrolled the same phone again was never seen](erased-key-enrols-again.md) |
 | | [Wallets and reports trusted a calendar](one-date.md) |
 | | [What the pages said about days and boat files](pages-at-the-end-of-a-day.md) |
+| | [What the records of exclusions and the withholding of orders broke](regressions-of-the-records.md) |

@@ -80,6 +80,7 @@ def with_wrong_calendars(binary: Path, trigger: bool, party: str) -> tuple[bool,
                 [row["programme"] for row in rows].count(stall) != 1 and "the statement lacks its round",
                 status != "ok" and f"the household is {status}",
                 kiosk["kiosk"]["last_list"] > time.time() + HOUR and "the last list is in the future",
+                kiosk["kiosk"]["last_list"] < time.time() - HOUR and party != "kiosk" and "the last list is old",
                 wrong_takings(office, stall, trigger and party in ("stall", "payer", "ledger")),
             ]
             errors += [f"{fault}: {error}" for error in found if error]

@@ -113,7 +113,7 @@ def audit_passes_a_loss_that_is_marked_as_repaid(binary: Path, trigger: bool) ->
             or f"{audit.stdout.splitlines()[0]} Warnings: {audit.stdout.count('Warning')}"
         )
         return (
-            "FAILED: the losses" in audit.stderr,
+            audit.returncode != 0 and "FAILED: the losses" in audit.stderr,
             f"amount,recovered,repaid,owed,due {','.join(true_sums)} became 500,0,500,0,0. {said[:70]}",
         )
 

@@ -85,7 +85,7 @@ def decisions(*answers: bool) -> Callable[[Desk, Household], object]:
 BEFORE_A_LOSS = {
     "none": (decisions(), decisions(), None),
     "excluded": (decisions(), decisions(False), "excluded-household"),
-    "let in": (decisions(False), decisions(True), None),
+    "let in": (decisions(False), decisions(True), None),  # once a person has answered
     "excluded and let in": (decisions(), decisions(False, True), None),
     "excluded again": (decisions(False), decisions(True, False), "excluded-household"),
     "erased": (decisions(), CHANGES["erased"], "excluded-household"),
@@ -118,6 +118,13 @@ def after_a_loss(binary: Path, lose: Callable[[Path, Path], object]) -> tuple[bo
             by_line = faults(office, file_for([it.address for it in households.values()]), "June")
             return {name: by_line.get(line) for line, name in enumerate(households, 2)}
 
+        held()
+        asked = [
+            it["household"] for it in desk.ask("GET households")["doubtful"] if it["household"]["doubt"] == "was-let-in"
+        ]
+        assert {it["address"] for it in asked} <= {households["let in"].address}, asked
+        for household in asked:
+            desk.ask(f"POST households/{household['address']}/decision", {"pay": True, "status": household["status"]})
         due = {name: reason for name, (_, _, reason) in BEFORE_A_LOSS.items()} | {"newcomer": "excluded-household"}
         errors = {name: reason for name, reason in held().items() if reason != due[name]}
         for name in ("erased", "excluded and erased"):

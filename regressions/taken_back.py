@@ -222,7 +222,7 @@ def recall_that_is_shown_as_lapsed_is_carried_out(binary: Path, trigger: bool) -
         time.sleep(10)
         office.start("agency", uplink=True)
         end = poll(lambda: closing_state(office, absent), lambda it: it == "closed", 30)
-        return (shown, end) != ("lapsed", "closed"), f"the recall is shown as {shown}, and ends {end}"
+        return (shown, end) == ("lapsed", "lapsed"), f"the recall is shown as {shown}, and ends {end}"
 
 
 if __name__ == "__main__":

@@ -3,15 +3,19 @@
 //! Invariant: the books number a step before the chain has it. So a higher step on the chain is one that these books have lost,
 //! and they make that change again. What is numbered is an account's status, and not a decision: excluding one phone excludes its
 //! household's next, and a duplicate's exclusion ends when it is joined to its original.
+//!
+//! The chain alone ends no exclusion. It does not say why one has ended, and an old disk may have made a later one under the same
+//! number. So the household stays excluded, and a person is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::Address;
 use kestrel_wallet::exclusions::{AddressStart, ExclusionStep, RecordedExclusions, start_of};
 use rusqlite::{OptionalExtension, params};
 
 use super::households::parse;
-use super::statuses::Statuses;
+use super::index::Entry;
+use super::statuses::{Statuses, shared_detail};
 use super::{Books, Result, Status, index};
 
 /// An address's text has its prefix, and then a character for each five bits.
@@ -38,7 +42,7 @@ impl Books {
         // On the chain, damage would pass for a person's decision, and outrank the backup that mends it.
         ["decisions", "heirs", "closings", "erasures"].into_iter().try_for_each(|table| self.check_integrity(table))?;
         let writing = self.db.unchecked_transaction()?;
-        self.unnumbered_steps()?.into_iter().try_for_each(|(account, step)| self.set_step(&account, step))?;
+        self.unnumbered_steps()?.into_iter().try_for_each(|(account, step)| self.set_step(&account, step, false))?;
         Ok(writing.commit()?)
     }
 
@@ -48,27 +52,50 @@ impl Books {
             steps.insert(parse(address)?, None);
         }
         steps.extend(self.exclusion_steps()?.into_iter().map(|(account, step)| (account, Some(step))));
+        let disputed = self.disputed_accounts()?;
         for (account, last) in steps.into_iter().filter(|(_, last)| *last != Some(ExclusionStep::ERASED)) {
             let address = account.to_string();
             let has_changed = last.is_some_and(ExclusionStep::excludes) != is_excluded(&statuses, &address);
-            if has_changed && index::entry(&self.db, &address)?.is_some() {
+            if has_changed && !disputed.contains(&address) && index::entry(&self.db, &address)?.is_some() {
                 next.push((account, ExclusionStep::after(last)));
             }
         }
         Ok(next)
     }
 
-    fn set_step(&self, account: &Address, step: ExclusionStep) -> Result<()> {
-        let mut insert = self.db.prepare_cached("INSERT OR REPLACE INTO exclusion_steps VALUES (?, ?)")?;
-        insert.execute(params![account.to_string(), step.0])?;
+    fn set_step(&self, account: &Address, step: ExclusionStep, is_disputed: bool) -> Result<()> {
+        let mut insert = self.db.prepare_cached("INSERT OR REPLACE INTO exclusion_steps VALUES (?, ?, ?)")?;
+        insert.execute(params![account.to_string(), step.0, is_disputed])?;
+        Ok(())
+    }
+
+    fn disputed_accounts(&self) -> Result<BTreeSet<String>> {
+        Ok(BTreeSet::from_iter(
+            self.list("SELECT address FROM exclusion_steps WHERE is_disputed", [], |row| row.get(0))?,
+        ))
+    }
+
+    /// The excluded households whose exclusion the chain says has ended.
+    pub(super) fn disputed_exclusions<'a>(&self, statuses: &'a Statuses) -> Result<Vec<&'a Entry>> {
+        let disputed = self.disputed_accounts()?;
+        Ok(statuses.with(Status::Excluded).filter(|entry| disputed.contains(&entry.address)).collect())
+    }
+
+    /// A person has decided about that account.
+    pub(super) fn end_dispute(&self, address: &str) -> Result<()> {
+        self.db.execute("UPDATE exclusion_steps SET is_disputed = 0 WHERE address = ? AND is_disputed", [address])?;
         Ok(())
     }
 
     /// Makes the changes again that the chain has and these books have lost, and says whether there was any. An account that has
     /// no record here waits until it has one. The file has traces of erased details until [`Books::wipe`].
     pub fn restore_exclusions(&self, recorded: &RecordedExclusions, time: u64) -> Result<bool> {
-        if self.lost_steps(recorded)?.is_empty() {
+        let (lost, mut twins) = (self.lost_steps(recorded)?, BTreeMap::new());
+        if lost.is_empty() {
             return Ok(false);
+        }
+        for (account, _) in lost {
+            twins.insert(account, self.twins_before_closings(&account)?.join(" "));
         }
         let writing = self.db.unchecked_transaction()?;
         let (statuses, mut erasures) = (self.statuses()?, Vec::new());
@@ -78,18 +105,35 @@ impl Books {
                 erasures.push(self.tombstone(&account, time)?);
                 continue;
             }
-            if step.excludes() != is_excluded(&statuses, &address) {
-                // Nobody knows which twin the person was shown who let it in, so it must be compared again.
-                let twins = if step.excludes() { statuses.twins_of(&address).join(" ") } else { address.clone() };
-                let decision = params![address, time, !step.excludes(), twins];
-                self.db.execute("INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)", decision)?;
+            let is_excluded = is_excluded(&statuses, &address);
+            if step.excludes() && !is_excluded {
+                let exclusion = params![address, time, twins.remove(&account).unwrap_or_default()];
+                self.db.execute("INSERT INTO decisions VALUES (NULL, ?, ?, 0, ?)", exclusion)?;
                 index::refresh(&self.db, &address)?;
             }
-            self.set_step(&account, step)?;
+            self.set_step(&account, step, is_excluded && !step.excludes())?;
         }
         self.apply_erasures(&erasures)?;
         writing.commit()?;
         Ok(true)
+    }
+
+    /// Those that an exclusion would have named. A closing may have joined one to it since, which ends a duplicate's exclusion.
+    fn twins_before_closings(&self, account: &Address) -> Result<Vec<String>> {
+        let (statuses, address) = (self.statuses()?, account.to_string());
+        let mut twins = statuses.twins_of(&address).to_vec();
+        let Some(entry) = index::entry(&self.db, &address)? else { return Ok(twins) };
+        let latest = parse(&self.latest_phone(&statuses, &address)?)?;
+        for phone in self.earlier_phones(&latest)?.into_iter().chain([latest]) {
+            if let Some(other) = index::entry(&self.db, &phone.to_string())?
+                && !other.is_inherited
+                && other.seniority() < entry.seniority()
+                && shared_detail(&entry, &other).is_some()
+            {
+                twins.push(other.address);
+            }
+        }
+        Ok(twins)
     }
 
     fn lost_steps(&self, recorded: &RecordedExclusions) -> Result<Vec<(Address, ExclusionStep)>> {

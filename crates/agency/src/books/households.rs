@@ -33,6 +33,7 @@ pub struct Household {
     /// a `closed-account`, if the two are alike only by way of an account that is closed to one; the `same-key` as `twin`;
     /// `erased`, if it has a number or the name that an erased `twin` had; or `erased-key`, if its own account is erased and has
     /// been enrolled again. That one cannot be paid, and a decision against it takes it off the list.
+    /// `was-let-in` is an excluded household whose exclusion has ended by the agency's chain, and not by these books.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
@@ -156,9 +157,13 @@ impl Books {
         let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
         let mut entries = Vec::from_iter(statuses.with(Status::Doubtful));
         entries.sort_by_key(|entry| (!entry.details.lost_phone, entry.enrolled()));
+        entries.extend(self.disputed_exclusions(&statuses)?);
         let mut doubtful = Vec::new();
         for entry in entries.into_iter().take(MOST_FOUND) {
-            let household = statuses.household(entry.clone());
+            let mut household = statuses.household(entry.clone());
+            if household.status == Status::Excluded {
+                household.doubt = Some("was-let-in".into());
+            }
             let twin = index::entry(&self.db, household.twin.as_deref().unwrap_or_default())?;
             let replacement = twin.as_ref().map(|twin| self.replacement(&statuses, entry, twin)).transpose()?.flatten();
             doubtful.push(Doubtful { household, twin: twin.map(|twin| statuses.household(twin)), replacement });
@@ -202,7 +207,8 @@ impl Books {
             "SELECT count(*) FILTER (WHERE members > 0), coalesce(sum(members), 0), count(*) FILTER (WHERE members = 0)
                    FROM households";
         let (households, people, stalls) = self.db.query_row(all, [], |row| row.try_into())?;
-        let doubtful = (statuses.with(Status::Doubtful).count() + self.returned_keys()?.len()) as u64;
+        let questions = self.disputed_exclusions(&statuses)?.len() + self.returned_keys()?.len();
+        let doubtful = (statuses.with(Status::Doubtful).count() + questions) as u64;
         let mut tally = Tally { households, people, stalls, doubtful };
         let unpaid = [Status::Doubtful, Status::Excluded, Status::Replaced];
         for members in unpaid.into_iter().flat_map(|status| statuses.with(status)).map(|entry| entry.details.members) {

@@ -184,6 +184,7 @@ impl Books {
                 "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
                 params![household.address, time, is_paid, twins],
             )?;
+            self.end_dispute(&household.address)?;
             if !is_paid {
                 self.end_reports_of(&household.address, time)?;
             }

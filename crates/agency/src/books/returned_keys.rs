@@ -1,7 +1,7 @@
 //! An erased account never gets details again, so its household can come back only with a new key.
 //!
-//! Invariant: an enrolment of an erased key is never dropped in silence. A desk that knows of the erasure refuses it. Any other kiosk
-//! takes it, and the agency then lists the account, with no details, until a person has seen it.
+//! A desk that knows of the erasure refuses the old key. A kiosk with no record of that key takes it, and the agency then lists the
+//! account, with no details, until a person has seen it. One that still has the first record keeps that, and its list shows nothing.
 
 use rusqlite::params;
 

@@ -315,7 +315,7 @@ pub(super) fn has(accounts: &[&Entry], address: &str) -> bool {
 }
 
 /// What two records have in common, as a person who is shown them can see.
-fn shared_detail(one: &Entry, twin: &Entry) -> Option<&'static str> {
+pub(super) fn shared_detail(one: &Entry, twin: &Entry) -> Option<&'static str> {
     let filed_under = Likeness::of(&twin.details).filed_under();
     Likeness::of(&one.details).looks_for().iter().find(|key| filed_under.contains(key)).map(Key::doubt)
 }

@@ -65,8 +65,22 @@ const CURRENCY_WORDS: &[&str] = &[
     "العملة",
     "عملة",
 ];
-const THOUSAND_WORDS: &[&str] =
-    &["000", "000s", "thousand", "thousands", "millions", "milliers", "miles", "millones", "بالآلاف", "آلاف"];
+const THOUSAND_WORDS: &[&str] = &[
+    "hundreds",
+    "centaines",
+    "cientos",
+    "lakhs",
+    "000",
+    "000s",
+    "thousand",
+    "thousands",
+    "millions",
+    "milliers",
+    "miles",
+    "millones",
+    "بالآلاف",
+    "آلاف",
+];
 /// So many rows are searched for addresses, to tell a wallet's address from a postal one.
 const SAMPLE_ROWS: usize = 100;
 
@@ -173,9 +187,10 @@ impl Columns {
             let labels = if declares {
                 Vec::from_iter(currency::mentioned_in_any_case(text, own))
             } else {
-                Vec::from_iter(currency::mentioned(text, own))
+                Vec::from_iter(currency::mentioned(text, own).chain(currency::mentioned_after_in(text, own)))
             };
-            let counts = declares && labels.iter().all(|label| currency::agree(labels[0], label));
+            let may_be_place = labels.iter().any(|label| currency::may_begin_a_name(text, label));
+            let counts = declares && !may_be_place && labels.iter().all(|label| currency::agree(labels[0], label));
             if counts {
                 self.title_currencies.extend(labels.iter().map(|label| (label.to_string(), line)));
             }

@@ -156,12 +156,27 @@ pub(super) fn mentioned_in_any_case<'a>(text: &'a str, own: &str) -> impl Iterat
     text.split(|next: char| !next.is_alphabetic()).filter(is_code).chain(mentioned(text, own))
 }
 
-/// "Euros" or "US dollar", and not a place such as Pound Hill.
+/// Those that follow "in", where a code may be in small letters too.
+pub(super) fn mentioned_after_in<'a>(text: &'a str, own: &str) -> impl Iterator<Item = &'a str> {
+    let pairs = text.split_whitespace().zip(text.split_whitespace().skip(1));
+    pairs.filter(|(first, _)| is_in(first)).flat_map(move |(_, word)| mentioned_in_any_case(word, own))
+}
+
+/// Whether a unit in a text is the first word of a name, as in "Amounts for Pound Hill" and not in "Amounts in Pound Sterling".
+pub(super) fn may_begin_a_name(text: &str, label: &str) -> bool {
+    let Some((before, after)) = text.split_once(&format!(" {label} ")) else { return false };
+    let is_singular = UNIT_NAMES.iter().any(|name| name.eq_ignore_ascii_case(label));
+    let follows_preposition = before.rsplit(' ').next().is_some_and(|word| ["for", "pour", "para"].contains(&word));
+    is_singular && follows_preposition && after.starts_with(char::is_uppercase)
+}
+
+fn is_in(word: &str) -> bool {
+    word.eq_ignore_ascii_case("in") || word.eq_ignore_ascii_case("en")
+}
+
+/// "Euros", "US dollar" or "francs CFA", and not a place such as Pound Hill.
 fn is_full_name(label: &str) -> bool {
-    match label.rsplit_once(' ') {
-        Some((_, unit)) => is_unit_name(unit) && !named(label).is_empty(),
-        None => is_unit_name(label),
-    }
+    is_unit_name(label) || label.split(' ').any(is_unit_name) && !named(label).is_empty()
 }
 
 fn is_ordinary_word(label: &str) -> bool {

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Address, BlockId};
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
-use kestrel_wallet::Refusal;
 use kestrel_wallet::exclusions::{ExclusionStep, RecordedExclusions};
 use kestrel_wallet::lost_phones::{LostPhones, Report, Step};
+use kestrel_wallet::{Readiness, Refusal};
 
 use crate::wallet::paying::CLAIMS_A_FLUSH;
 use crate::{Context, Node, Wallet};
@@ -138,8 +138,15 @@ impl<D: Disk> Wallet<D> {
             return;
         }
         let head = node.role.view().head();
-        if self.treasury.records.told_node_at != head && self.agency_record(node).is_ok() {
+        if self.treasury.records.told_node_at == head {
+            return;
+        }
+        let has_chain = self.agency_record(node).is_ok();
+        if has_chain {
             self.treasury.records.told_node_at = head;
+        }
+        // A block of its own may never come back, and a stolen phone must not stay open for that.
+        if has_chain || self.readiness(node) == Some(Readiness::MissingBlocks) && self.can_overrule_signing(node) {
             node.set_reported_lost(self.reported_lost(node));
         }
     }

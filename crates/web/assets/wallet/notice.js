@@ -31,7 +31,7 @@ export function noticeCard(watch) {
  * @returns {Element}
  */
 export function sellingEnded(watch, reader) {
-  const place = h("div.stack.selling-ended", { role: "status", hidden: true });
+  const place = h("div.stack.selling-ended", { "aria-live": "polite", hidden: true });
   watch(() => {
     place.hidden = !held()?.selling_has_ended;
     show(place, !place.hidden && note("bad", "no", t(`selling-ended-${reader}`)));

@@ -196,6 +196,7 @@ pub(super) async fn restore(
     restored.await?.map_err(problem)?;
     drop(closings);
     console.office.wipe().await;
+    _ = console.record_closings().await;
     console.share_changed_register().await;
     settings(State(console)).await
 }

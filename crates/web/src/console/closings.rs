@@ -104,6 +104,16 @@ pub(super) async fn close(
     if let Some(is_same) = request.same_household {
         console.say_same_household(account, heir, is_same).await?;
     }
+    // An unfinished proposal counts as a report of a lost phone, and would have its own recall withheld.
+    if console
+        .handle
+        .with(move |device| device.closing_terms(&account))
+        .await?
+        .is_some_and(|it| it.uncollected.is_some())
+    {
+        job.finish(&console).await?;
+        console.share_changed_register().await;
+    }
     for _ in 0..LOOKS {
         let closing = console.handle.with(move |device| device.closing(&account)).await?;
         if !matches!(closing, Some((_, ClosingState::Sent | ClosingState::Correcting))) {

@@ -140,11 +140,9 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
     let list =
         console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
     let is_doubted = console.is_list_doubted(&list).await?;
-    let imported = console.office.books(move |books, _| {
-        let imported = books.import(&list, is_doubted)?;
-        books.limit_last_list(&list.kiosk, super::now()).map(|()| imported)
-    });
-    let imported = imported.await?;
+    let kiosk = list.kiosk;
+    let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
+    console.limit_last_list(kiosk).await;
     console.share_changed_register().await;
     console.office.wipe().await;
     Ok(Json(imported))
@@ -327,6 +325,13 @@ impl Console {
             }
         });
         is_doubted.await?
+    }
+
+    /// Call it once a kiosk's list has been read. The list stands, so a failure is not its caller's answer.
+    pub(super) async fn limit_last_list(&self, kiosk: Address) {
+        if let Ok(Ok(_)) = self.handle.with(|device| super::days::sure_minute(device)).await {
+            _ = self.office.books(move |books, _| books.limit_last_list(&kiosk, super::now())).await;
+        }
     }
 
     async fn require_current_register(&self) -> Result<(), Problem> {

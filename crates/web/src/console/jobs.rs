@@ -111,6 +111,14 @@ impl Job {
         self.running.as_ref().is_some_and(|running| running.is_repeat.load(Ordering::Relaxed))
     }
 
+    /// Ends the job in the books once it has made its last change, and only waits to see the outcome.
+    pub async fn finish(&self, console: &Console) -> Result<(), Problem> {
+        let Some(running) = &self.running else { return Ok(()) };
+        let (id, mut progress) = (running.proposal, running.progress.borrow().clone());
+        progress["done"] = true.into();
+        console.office.books(move |books, _| books.finish_job(id, &progress)).await
+    }
+
     /// For an order to close an account.
     pub fn report_account(&self, account: kestrel_lattice::Address) {
         if let Some(running) = &self.running {

@@ -296,11 +296,9 @@ async fn hear(console: &Arc<Console>, dispatch: Dispatch) -> Result<(), Problem>
 /// Says whether the books have taken it.
 async fn import_page(console: &Console, answer: KioskAnswer) -> Result<bool, Problem> {
     let is_doubted = console.is_list_doubted(&answer.list).await?;
-    let imported = console.office.books(move |books, _| {
-        let imported = books.import_page(&answer, is_doubted)?;
-        books.limit_last_list(&answer.list.kiosk, now()).map(|()| imported)
-    });
-    let imported = imported.await?;
+    let kiosk = answer.list.kiosk;
+    let imported = console.office.books(move |books, _| books.import_page(&answer, is_doubted)).await?;
+    console.limit_last_list(kiosk).await;
     console.share_changed_register().await;
     Ok(imported.is_some())
 }

@@ -173,7 +173,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         site.gate = Some(Box::new(|calls| {
             jobs::resume(console.clone(), calls.clone());
             tokio::spawn(kiosk_watch::run(console.clone()));
-            tokio::spawn(treasury::restore_exclusions_at_start(console.clone()));
+            tokio::spawn(treasury::follow_chain(console.clone()));
             calls.route_layer(middleware::from_fn_with_state(console, gate::check))
         }));
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use kestrel_agency::books::{Books, Error};
+use kestrel_agency::books::{Books, Error, FILE};
 use kestrel_agency::grants::Fault;
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
@@ -18,6 +18,7 @@ use super::{Console, has_history, now};
 /// A change waits so many times so long until another device has its record.
 const LOOKS: usize = 60;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 
 /// What a round needs of the register.
 #[derive(Clone, Default)]
@@ -46,9 +47,18 @@ struct Reading {
 }
 
 impl Reading {
-    fn of(books: &Books, reports: &[Report], recorded: RecordedExclusions, closings: usize) -> Result<Self, Error> {
+    fn of(
+        books: &Books,
+        reports: &[Report],
+        recorded: RecordedExclusions,
+        closings: Option<usize>,
+    ) -> Result<Self, Error> {
+        // A status is not yet right in books that have not been told of the closings.
         // Neither a full disk nor damage to the steps may keep a change from a running round. The next reading tries again.
-        _ = books.number_exclusions();
+        if closings.is_some() {
+            _ = books.number_exclusions();
+        }
+        let closings = closings.unwrap_or(0);
         let (exclusions, mut held_back) = (books.exclusion_steps().unwrap_or_default(), books.held_back()?);
         // These books may have lost the household's record too.
         for (account, _) in recorded.excluded.iter().filter(|(account, step)| exclusions.get(account) < Some(step)) {
@@ -100,7 +110,7 @@ impl Console {
         _ = self.restore_exclusions().await;
         let (reports, recorded) =
             self.handle.with(|device| (device.recorded_lost_phones(), device.recorded_exclusions())).await?;
-        let closings = self.recorded_closings.lock().await.as_ref().map_or(0, BTreeMap::len);
+        let closings = self.recorded_closings.lock().await.as_ref().map(BTreeMap::len);
         let reading = self.office.books(move |books, _| Reading::of(books, &reports, recorded, closings)).await?;
         let shared = self.register.clone();
         Ok(self.handle.with(move |device| reading.tell(device, &shared)).await?)
@@ -128,9 +138,9 @@ impl Console {
 pub(super) fn share_books_at_start(console: Arc<Console>) {
     std::thread::spawn(move || {
         let _sharing = console.sharing.blocking_lock();
-        let read = console
-            .office
-            .if_readable(|books| Ok((Reading::of(books, &[], RecordedExclusions::default(), 0)?, books.bank_files()?)));
+        let read = console.office.if_readable(|books| {
+            Ok((Reading::of(books, &[], RecordedExclusions::default(), None)?, books.bank_files()?))
+        });
         let Some((reading, files)) = read else { return };
         let shared = console.register.clone();
         _ = console.handle.blocking_with(move |device| {
@@ -140,10 +150,19 @@ pub(super) fn share_books_at_start(console: Arc<Console>) {
     });
 }
 
-/// An old disk has erased details again, and they must go although nobody looks at the register.
-pub(super) async fn restore_exclusions_at_start(console: Arc<Console>) {
-    while matches!(console.handle.with(|device| device.agency_record().is_ok()).await, Ok(false)) {
-        tokio::time::sleep(10 * LOOK_EVERY).await;
+/// Keeps the books and the chain in step although nobody looks at the register. After a start an old disk may have erased details
+/// again, and a closing can begin or end an exclusion. It runs until the node stops.
+pub(super) async fn follow_chain(console: Arc<Console>) {
+    let mut seen = None;
+    let look = |device: &mut Device<Folder>| Some(device.agency_record().ok()?.lattice.closed_accounts().count());
+    while let Ok(closings) = console.handle.with(look).await {
+        if closings.is_some() && closings != seen {
+            // A full disk may have room in a moment.
+            let has_books = console.office.folder.join(FILE).exists();
+            if !has_books || console.share_current_register().await.is_ok() {
+                seen = closings;
+            }
+        }
+        tokio::time::sleep(FOLLOW_EVERY).await;
     }
-    _ = console.restore_exclusions().await;
 }

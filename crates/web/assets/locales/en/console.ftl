@@ -539,6 +539,7 @@ erasures-damaged-copy = { $file } in the data folder is damaged, and may have th
 call-erasures = Erasing households’ details
 doubt-erased = It has a number, or the name and place, of a household whose details were erased. If you pay it, it still gets nothing twice from one programme.
 doubt-erased-key = An erased household has enrolled the same phone again at this kiosk. Its details were not kept, and it gets no grants. Tell the kiosk that it must enrol with a new key.
+doubt-was-let-in = These books exclude it, but they are older than the agency’s last record, by which that exclusion has ended. It stays excluded until you decide.
 choice-seen = The kiosk has been told
 boat-erased = Records of this kiosk’s that the agency has had erased: { $count }
 problem-erased = This household’s details have been erased. To come back, it enrols with a new key.

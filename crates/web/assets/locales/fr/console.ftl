@@ -539,6 +539,7 @@ erasures-damaged-copy = { $file }, dans le dossier de données, est endommagé e
 call-erasures = Effacement d’informations de ménages
 doubt-erased = Il a un numéro, ou le nom et le lieu, d’un ménage dont les informations ont été effacées. Si vous le payez, aucun programme ne le paie deux fois.
 doubt-erased-key = Un ménage effacé a réinscrit le même téléphone à ce kiosque. Ses informations n’ont pas été conservées, et il ne reçoit aucune aide. Dites au kiosque qu’il doit s’inscrire avec une nouvelle clé.
+doubt-was-let-in = Ces livres l’excluent, mais ils sont plus anciens que le dernier enregistrement de l’agence, selon lequel cette exclusion a pris fin. Il reste exclu jusqu’à votre décision.
 choice-seen = Le kiosque est prévenu
 boat-erased = Fiches de ce kiosque que l’agence a fait effacer : { $count }
 problem-erased = Les informations de ce ménage ont été effacées. Pour revenir, il s’inscrit avec une nouvelle clé.
