@@ -236,12 +236,11 @@ fn a_remark_or_a_title_that_could_change_a_sum_is_named_and_others_are_not() {
     assert_eq!(told("address,amount,remark\n{A},5,widow\n{B},5,pay in USD please\n{C},5,tent"), warned(3));
     assert_eq!(told("Rate: 1 USD = 130 KES\naddress,amount\n{A},5"), warned(1));
     assert_eq!(told("Figures in thousands\naddress,amount\n{A},5"), warned(1));
-    for title in ["All figures in usd", "Amounts in hundreds", "Amounts for Pound Hill"] {
+    for title in ["All figures in usd", "Amounts in hundreds"] {
         assert_eq!(told(&format!("{title}\naddress,amount\n{{A}},5")), warned(1), "{title}");
     }
     assert_eq!(told("Amounts in Pound Sterling\naddress,amount\n{A},5").0, [(3, Fault::ForeignCurrency)]);
     for harmless in [
-        "village,address,amount\nThree Miles,{A},5\nThree Miles,{B},5\nThree Miles,Total,10",
         "May round (KES)\naddress,amount,name,eligible\n{A},5,Bob,ALL",
         "address,amount,currency rate,remark\n{A},5,130.5,had 5 KES before",
         "address,cents,unit\n{A},500,cents",

@@ -52,11 +52,14 @@ impl Books {
             steps.insert(parse(address)?, None);
         }
         steps.extend(self.exclusion_steps()?.into_iter().map(|(account, step)| (account, Some(step))));
-        let disputed = self.disputed_accounts()?;
+        let disputed = BTreeSet::from_iter(self.disputes(&statuses)?.into_values());
         for (account, last) in steps.into_iter().filter(|(_, last)| *last != Some(ExclusionStep::ERASED)) {
             let address = account.to_string();
             let has_changed = last.is_some_and(ExclusionStep::excludes) != is_excluded(&statuses, &address);
-            if has_changed && !disputed.contains(&address) && index::entry(&self.db, &address)?.is_some() {
+            if has_changed
+                && index::entry(&self.db, &address)?.is_some()
+                && !disputed.contains(&self.latest_phone(&statuses, &address)?)
+            {
                 next.push((account, ExclusionStep::after(last)));
             }
         }
@@ -69,21 +72,32 @@ impl Books {
         Ok(())
     }
 
-    fn disputed_accounts(&self) -> Result<BTreeSet<String>> {
-        Ok(BTreeSet::from_iter(
-            self.list("SELECT address FROM exclusion_steps WHERE is_disputed", [], |row| row.get(0))?,
-        ))
+    /// Each account whose exclusion the chain says has ended, with the phone that its household has now.
+    fn disputes(&self, statuses: &Statuses) -> Result<BTreeMap<String, String>> {
+        let mut disputes = BTreeMap::new();
+        for address in
+            self.list("SELECT address FROM exclusion_steps WHERE is_disputed", [], |row| row.get::<_, String>(0))?
+        {
+            let latest = self.latest_phone(statuses, &address)?;
+            disputes.insert(address, latest);
+        }
+        Ok(disputes)
     }
 
-    /// The excluded households whose exclusion the chain says has ended.
+    /// Those households, as long as they are excluded and a person can let them in.
     pub(super) fn disputed_exclusions<'a>(&self, statuses: &'a Statuses) -> Result<Vec<&'a Entry>> {
-        let disputed = self.disputed_accounts()?;
-        Ok(statuses.with(Status::Excluded).filter(|entry| disputed.contains(&entry.address)).collect())
+        let disputed = BTreeSet::from_iter(self.disputes(statuses)?.into_values());
+        let is_asked = |entry: &&Entry| disputed.contains(&entry.address) && !entry.details.are_erased();
+        Ok(statuses.with(Status::Excluded).filter(is_asked).collect())
     }
 
-    /// A person has decided about that account.
-    pub(super) fn end_dispute(&self, address: &str) -> Result<()> {
-        self.db.execute("UPDATE exclusion_steps SET is_disputed = 0 WHERE address = ? AND is_disputed", [address])?;
+    /// A person decides about the household that has this phone now.
+    pub(super) fn end_dispute(&self, phone: &str) -> Result<()> {
+        for (address, latest) in self.disputes(&*self.statuses()?)? {
+            if latest == phone {
+                self.db.execute("UPDATE exclusion_steps SET is_disputed = 0 WHERE address = ?", [address])?;
+            }
+        }
         Ok(())
     }
 

@@ -180,11 +180,11 @@ impl Books {
         }
         self.change_register(|| {
             self.refuse_if_erased(&household.address)?;
+            self.end_dispute(&household.address)?;
             self.db.execute(
                 "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
                 params![household.address, time, is_paid, twins],
             )?;
-            self.end_dispute(&household.address)?;
             if !is_paid {
                 self.end_reports_of(&household.address, time)?;
             }

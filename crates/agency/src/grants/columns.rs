@@ -189,8 +189,7 @@ impl Columns {
             } else {
                 Vec::from_iter(currency::mentioned(text, own).chain(currency::mentioned_after_in(text, own)))
             };
-            let may_be_place = labels.iter().any(|label| currency::may_begin_a_name(text, label));
-            let counts = declares && !may_be_place && labels.iter().all(|label| currency::agree(labels[0], label));
+            let counts = declares && labels.iter().all(|label| currency::agree(labels[0], label));
             if counts {
                 self.title_currencies.extend(labels.iter().map(|label| (label.to_string(), line)));
             }

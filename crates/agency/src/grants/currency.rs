@@ -162,14 +162,6 @@ pub(super) fn mentioned_after_in<'a>(text: &'a str, own: &str) -> impl Iterator<
     pairs.filter(|(first, _)| is_in(first)).flat_map(move |(_, word)| mentioned_in_any_case(word, own))
 }
 
-/// Whether a unit in a text is the first word of a name, as in "Amounts for Pound Hill" and not in "Amounts in Pound Sterling".
-pub(super) fn may_begin_a_name(text: &str, label: &str) -> bool {
-    let Some((before, after)) = text.split_once(&format!(" {label} ")) else { return false };
-    let is_singular = UNIT_NAMES.iter().any(|name| name.eq_ignore_ascii_case(label));
-    let follows_preposition = before.rsplit(' ').next().is_some_and(|word| ["for", "pour", "para"].contains(&word));
-    is_singular && follows_preposition && after.starts_with(char::is_uppercase)
-}
-
 fn is_in(word: &str) -> bool {
     word.eq_ignore_ascii_case("in") || word.eq_ignore_ascii_case("en")
 }

@@ -125,11 +125,9 @@ impl<'a> OfficeReader<'a> {
                 }
                 is_outside_table = false;
             } else if !may_have_payee && let Some(reading) = self.read_as_total(&row, figure) {
-                // A cell that repeats the one above has been read there, and may be a village's name.
-                let own_cells = (0..row.cells.len()).filter(|column| !self.totals.repeats_last_row(&row, *column));
                 if reading == Reading::WrongTotal {
                     rows.add(row.line, Err(Fault::Total));
-                } else if let Err(fault) = self.check_units_named_in(&row, own_cells) {
+                } else if let Err(fault) = self.check_units_named_in(&row, 0..row.cells.len()) {
                     rows.add(row.line, Err(fault));
                 }
                 self.totals.begin_group();

@@ -86,11 +86,7 @@ impl Totals {
 
     /// Whether a cell repeats the one above it, as the village of a subtotal does, or is a second label.
     fn names_group(&self, row: &Row, column: usize) -> bool {
-        is_label(row.cell(column)) || self.repeats_last_row(row, column)
-    }
-
-    pub fn repeats_last_row(&self, row: &Row, column: usize) -> bool {
-        self.last_row.as_ref().is_some_and(|last| last.cell(column) == row.cell(column))
+        is_label(row.cell(column)) || self.last_row.as_ref().is_some_and(|last| last.cell(column) == row.cell(column))
     }
 }
 
