@@ -103,6 +103,7 @@ These twelve decisions shape everything else.
 | | [cut-off-valley](cut-off-valley.md) | What a valley of 600 phones costs while it trades with no gateway. |
 | | [whole-catchment](whole-catchment.md) | Why 6,667 phones did not join, the roofline, and each cure's gain. |
 | | [payment-path](payment-path.md) | A send is pushed along the tree to its payee's node. The tree's detours remain. |
+| | [saving-in-three-syncs](saving-in-three-syncs.md) | The guard is synced beside the wallet log, and a witness answers before she claims. |
 | | [healing](healing.md) | A backlog comes down circuits in steps. A withdrawal names the link that broke. |
 | | [morning](morning.md) | Each relay's restart withdrew the routes behind it, and balances waited for the kiosk's circuit. |
 | | [overload](overload.md) | A device whose own timers ring late blames no neighbour. Nobody floods while a distance counts to infinity. |
@@ -149,6 +150,7 @@ These twelve decisions shape everything else.
 | | [sales-along-the-route](sales-along-the-route.md) | A sale goes straight to the gateway, which proves its finality to the till. |
 | | [catchment-start-and-relay](catchment-start-and-relay.md) | A power cut cost full nodes their relayed blocks and state roots. What the busiest relay carries. |
 | | [power-cut-waiting](power-cut-waiting.md) | After a power cut, far nodes are asked late, and a starting gateway keeps its queries off the uplink. |
+| | [processor-time-of-a-start](processor-time-of-a-start.md) | A full node's start waits less for memory. It is still several times its limit. |
 | | [uploading-gateway](uploading-gateway.md) | A gateway forwards a bundle as it arrives, and gets its checkpoints as bare heads. |
 | | [roll-ups](roll-ups.md) | One signature stands for an hour of checkpoints, which follow later. The merge with an anchored valley takes 473 s, and not 563. |
 | | [bytes-of-the-order-tags](bytes-of-the-order-tags.md) | Tags of 64 bits are over a fifth of a bundle, and only their positions compress. |

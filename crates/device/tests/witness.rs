@@ -130,3 +130,28 @@ fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
     let lattice = witness.lattice();
     assert!(has_receipt && lattice.status(lattice.find(&payment).unwrap()).verdict == Verdict::Applied);
 }
+
+/// An answer that names a block which she has yet to get does not count as the stall having spoken. So each of her payments to
+/// it waits as if the link were new. See `journal/saving-in-three-syncs.md`.
+#[test]
+#[should_panic(expected = "her payment waits")]
+fn a_full_stall_that_has_named_a_block_which_the_payer_lacked_is_asked_for_a_receipt_at_once() {
+    const PAYER: usize = 2;
+    const STALL: usize = 3;
+    let mut mesh = crate::rig::Mesh::new("LGFF");
+    mesh.lose_disk(PAYER);
+    mesh.meddle(|_, _, mut message| {
+        if let Message::Owner(kestrel_wallet::Message::HeadReply(reply)) = &mut message {
+            (reply.evidence, reply.checkpoints) = Default::default();
+        }
+        vec![message]
+    });
+    mesh.chain(&[crate::rig::LEDGER, 1, STALL, PAYER]);
+    mesh.within(200, |mesh| mesh[PAYER].may_sign());
+    mesh.stop_meddling();
+    mesh.cut(1, STALL);
+    mesh.wait(20);
+    let send = mesh.pay(PAYER, STALL, 7);
+    mesh.wait(1);
+    assert!(mesh.is_saved(PAYER, &send), "her payment waits");
+}
