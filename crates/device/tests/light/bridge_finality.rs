@@ -21,7 +21,7 @@ const IDLE: u64 = 130;
 /// A line of wallets. The ledger holds their blocks and has anchored none, and the far node says that it has a backlog.
 fn unsettled_valley(seconds_apart: u64) -> (Mesh, Vec<(usize, BlockId)>) {
     let Valley { mut mesh, sends, .. } = valley(CROWD, 1, LARGE);
-    add_own_backlog(&mut mesh);
+    add_own_backlog(&mut mesh, FIRST + CROWD + 1);
     mesh.is_settling = false;
     meet(&mut mesh, is_piece);
     mesh.wait(seconds_apart);

@@ -25,14 +25,14 @@ const STRANGER: usize = FIRST + CROWD + 1;
 /// The far node and the gateway each hold a large backlog that the other lacks.
 fn valley_with_own_backlog() -> Mesh {
     let mut mesh = valley(CROWD, ROWS, LARGE).mesh;
-    add_own_backlog(&mut mesh);
+    add_own_backlog(&mut mesh, FAR);
     mesh
 }
 
-pub fn add_own_backlog(mesh: &mut Mesh) {
+pub fn add_own_backlog(mesh: &mut Mesh, payee: usize) {
     let mut dice = Dice::new(2);
     for _ in 0..LARGE {
-        let body = Body::send(mesh.address(FAR), 1.try_into().unwrap(), dice.roll(0..1 << 32) as u32);
+        let body = Body::send(mesh.address(payee), 1.try_into().unwrap(), dice.roll(0..1 << 32) as u32);
         sign_at(mesh, FAR, 0, body);
     }
     mesh.wait(60);
