@@ -122,6 +122,7 @@ These twelve decisions shape everything else.
 | | [merge-on-the-roads](merge-on-the-roads.md) | Why sales stopped in a merging valley, and what lets them go on. |
 | | [sales-after-agreement](sales-after-agreement.md) | Why a valley's leaves filled its roads, how they are paced, and the merge's figures with 3,000 phones. |
 | | [finality-on-the-phones](finality-on-the-phones.md) | How a crowd's leaves cross a road at its own rate, and in half the bytes. |
+| | [rejection-without-a-shortcut](rejection-without-a-shortcut.md) | Why a cheated phone may have waited 77 s, and the check that it dropped. |
 | | [anchored-valley](anchored-valley.md) | Merging with a valley that had a gateway, its floor, and fewer ledger signatures. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |

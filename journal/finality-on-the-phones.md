@@ -31,6 +31,20 @@ Only wallets with a block in the last slice need theirs after it, so both times 
 
 The meter is gone. The window stays, but only paces what a wallet asks afterwards about other people's blocks, for which no owner waits. Those queries bring kilobytes each a round trip later, so no queue can pace them.
 
+## Each change by itself
+`merge_phones.py --scale 0.15 --phones 730 --trunks 1`, on one economy (seed 8101) and six cores of a shared machine. Those cores were 0 to 9% idle, partly through other work, which is why the far node's own time varies.
+The runs were not in turn. Variants had no link-time optimisation, logged every query, and still had the first wrong guess below. Every answer of a wallet was right. No dump went through `rule.py`.
+
+| Seconds | The far node is final | Phones after that: 50%, 90%, 99%, last | A stall sees a sale after agreement: 50%, 90%, 99% |
+|---|---|---|---|
+| 5875254e | 167 | 20, 131, **181**, 186 | 5.5, 14, 21 |
+| One leaf, which waits at the slowest link | 203 | -4, 13, **22**, 39 | 7.0, 21, 33 |
+| And without what leaves share, on the map of seed 302493 | 229 | -5, 10, **18**, 33 | 7.7, 15, 19 |
+| The same again, with more logging | 197 | -8, 8, **19**, 25 | 11.9, 22, 25 |
+
+So the first change gains about 160 s, and the second about 4 s, which is within the noise of these runs. On virtual time it takes a leaf from LEAF_BYTES bytes to 281, in a tree of 45 accounts.
+The last column does not compare like with like: trade ends with the last phone, so the first row has three more minutes of a calm road.
+
 ## Wrong guesses
 - I took any named block that became final for a sale that somebody awaits, and sent its leaf at once. But many wallets' first watches name old blocks, and renewals keep those open. The directed test got 160 leaves for 40 wallets.
   The node now tells a sale from the backlog by whether it held the block when the backlog began.
