@@ -51,7 +51,7 @@ impl Deferred {
     pub fn push(&mut self, message: Message) -> Vec<Message> {
         let has_room = self.held_bytes < MOST_HELD_BYTES;
         match message {
-            Message::Report(label, report) if report.can_wait && has_room => {
+            Message::Report(label, report) if report.can_wait() && has_room => {
                 let bytes = report.bytes();
                 self.held_bytes += size_of::<Report>() + bytes;
                 self.held.entry(label).or_default().push(Held { report, bytes });

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use kestrel_lattice::{Hash, Network, NodeCertificate, PublicKey};
+use kestrel_lattice::{BlockId, Hash, Network, NodeCertificate, PublicKey};
 use kestrel_proof::{AccountProof, Base, Evidence, StateRoot};
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,16 @@ pub struct ShortReport {
     /// Its place among the link's latest.
     signer: u8,
     report: UnattributedReport,
-    /// If there is one, it gives the report's evidence and its head.
-    leaf: Option<ShortLeaf>,
+    head: Head,
+}
+
+/// The asker's head in a report.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Head {
+    None,
+    Block(BlockId),
+    /// That of this leaf, which is all of the report's evidence.
+    OfLeaf(ShortLeaf),
 }
 
 /// A leaf under the same root as the last.
@@ -67,11 +75,12 @@ impl Repeats {
         let place = self.remember(message)?;
         match message {
             Message::Report(label, report) => {
+                let mut head = report.signed.confirmation.head.map_or(Head::None, Head::Block);
                 let mut report = report.without_signer();
-                if leaf.is_some() {
-                    (report.head, report.evidence) = (None, Evidence::default());
+                if let Some(leaf) = leaf {
+                    (head, report.evidence) = (Head::OfLeaf(leaf), Evidence::default());
                 }
-                let short = ShortReport { label: *label, signer: place, report, leaf };
+                let short = ShortReport { label: *label, signer: place, report, head };
                 Some(Message::ShortReport(Box::new(short)))
             }
             Message::Circuit(id, _) => Some(Message::Circuit(*id, Cell::Repeat(place))),
@@ -107,14 +116,18 @@ impl Repeats {
 
     fn lengthen_report(&self, network: &Network, short: &ShortReport) -> Option<Report> {
         let (&(key, certificate), mut report) = (self.signers.get(short.signer)?, short.report.clone());
-        if let Some(ShortLeaf { shared, proof }) = &short.leaf {
-            let (root, last_path) = self.leaf.as_ref()?;
-            let path = [last_path.get(..*shared)?, &proof.path].concat();
-            let base = Base::Leaf(Box::default(), Box::new(AccountProof { path, ..*proof.clone() }));
-            report.head = Some(proof.leaf.head);
-            report.evidence = Evidence { roots: vec![*root], bases: vec![base], runs: Vec::new() };
-        }
-        Some(report.signed_by(network, key, certificate))
+        let head = match &short.head {
+            Head::None => None,
+            Head::Block(head) => Some(*head),
+            Head::OfLeaf(ShortLeaf { shared, proof }) => {
+                let (root, last_path) = self.leaf.as_ref()?;
+                let path = [last_path.get(..*shared)?, &proof.path].concat();
+                let base = Base::Leaf(Box::default(), Box::new(AccountProof { path, ..*proof.clone() }));
+                report.evidence = Evidence { roots: vec![*root], bases: vec![base], runs: Vec::new() };
+                Some(proof.leaf.head)
+            }
+        };
+        Some(report.signed_by(network, key, certificate, head))
     }
 
     /// Returns the place that the message's signer or cell had, if it had one.

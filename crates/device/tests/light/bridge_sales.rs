@@ -281,7 +281,7 @@ fn idle_crowd_after_backlog(is_lost: fn(usize, &Message) -> bool) -> (Mesh, Rc<R
         if let (FAR, Message::Light(Light::Report(_, report))) = (from, message)
             && let Some(head) = report.signed.confirmation.head
         {
-            shared.borrow_mut().insert(head.account, report.has_backlog);
+            shared.borrow_mut().insert(head.account, report.has_backlog());
         }
     });
     let count = |has_backlog| said.borrow().values().filter(|it| **it == has_backlog).count();
