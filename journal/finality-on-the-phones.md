@@ -42,12 +42,34 @@ The runs were not in turn. Variants had no link-time optimisation, logged every 
 | And without what leaves share, on the map of seed 302493 | 229 | -5, 10, **18**, 33 | 7.7, 15, 19 |
 | The same again, with more logging | 197 | -8, 8, **19**, 25 | 11.9, 22, 25 |
 
-So the first change gains about 160 s, and the second about 4 s, which is within the noise of these runs. On virtual time it takes a leaf from LEAF_BYTES bytes to 281, in a tree of 45 accounts.
+So the first change gains about 160 s, and the second about 4 s, which is within the noise of these runs. On virtual time it takes a leaf from 692 bytes to 281, in a tree of 45 accounts.
 The last column does not compare like with like: trade ends with the last phone, so the first row has three more minutes of a calm road.
+
+## At full size
+3,000 wallets, seed 410771, one run of each on a machine of its own. The second had both changes, and other work on the merge that brought the far node's time forward. Its answers had not been checked when this was written.
+
+| Seconds: 50%, 90%, 99%, last | 5875254e | With both changes |
+|---|---|---|
+| The far node is final | 1,056 | 1,014 |
+| A phone shows all its payments as final | 997, and 565 phones not by 1,800 | 731, 1,018, **1,034**, 1,039 |
+| The single checkpoints have come | 801 | 801 |
+| A stall sees a sale, until agreement | 6.8, 21, 57, 94 | 7.0, 31, 82, 105 |
+| The same afterwards | 5.2, 10, 21, 36 | 6.6, 13, 27, 35 |
+| It has its answer, afterwards | 11, 49, 73, 91 | 28, 68, 83, 93 |
+
+The last phone was 25 s behind the far node, against a limit of at most 31 s. The busiest road was full for the last 50 s, and carried 12.3 MB in all.
+
+**What stands in the way of 900 s is the far node's own time.** The phones add 21 s to it at the 99th percentile.
+
+**Sales were slower in the second run, and that is not traced.** Until agreement no leaf is deferred, and the machine was less idle (54% against 70%).
+Afterwards the first run has 750 s more of calm roads. Sales in equal windows were not compared.
+
+A wallet now shows none of its old payments as final until all are, where the meter gave it some earlier.
 
 ## Wrong guesses
 - I took any named block that became final for a sale that somebody awaits, and sent its leaf at once. But many wallets' first watches name old blocks, and renewals keep those open. The directed test got 160 leaves for 40 wallets.
   The node now tells a sale from the backlog by whether it held the block when the backlog began.
 - A first design sent deferred reports only into an empty queue. A neighbour that kept the link full could then have put finality off for 30 minutes. They keep a quarter of the rate.
+- A flag and an optional leaf added two bytes to every report. That took `floor_attacks::one_key_costs_a_wallet_little_once_its_first_budget_is_spent` past its bound, so both now share bytes that reports had.
 
-The tests are in `light::bridge_finality`.
+The tests are in `light::bridge_finality`, and each fails with its part of the change switched off.

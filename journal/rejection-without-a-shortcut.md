@@ -4,11 +4,12 @@
 In [one run at full size](sales-after-agreement.md#why-the-last-were-last), a tenth of the cheated phones showed their rejection between 74 and 77 s, though the last had flagged the cheat at 33 s. The last five were 32 to 39 links away.
 
 ## What was measured
-**The 77 s did not come again, so its cause is inferred and not shown.**
+**The cluster did not come again, so its cause is inferred and not shown.**
 
 | Run | The last flag | The last rejection |
 |---|---|---|
 | 5875254e at full size, seed 410771 | 32 s | 46 s |
+| The same with [deferred leaves](finality-on-the-phones.md) and other work on the merge | 37 s | 50 s, and one phone 28 links away at **89 s** |
 | Four runs at 0.15 with 730 wallets, on two maps | 23 to 33 s | 29 to 44 s |
 
 The last phones were nearly all in the line of 30. Such a phone holds only a confirmation, so after the name it needs one round trip, which takes 9 s there.
@@ -25,8 +26,8 @@ Three timers of 60 s can end that: a demotion, the announcement of a shorter rou
 ## Options
 | Option | Verdict |
 |---|---|
-| **Send the check by whichever way leads to a certified node** | **Chosen.** It removes a condition. The far node answers a check itself if it knows that the payer has cheated. |
+| **Send the check by whichever way leads to a certified node** | **Built, and reverted** since it came too late for the round's checks. It removes a condition. The far node answers a check itself if it knows that the payer has cheated. |
 | Make that check urgent on the route too | Not built. It needs a new kind of request, or every repeated check would pass the ration. Without it the check still waits if 256 watches fill a relay's window. |
 | The node sends its verdict on a rejected income unasked | Not built. It would save the round trip, so about 9 s in the line. Today's report only lists the payment, and the wallet then asks. |
 
-On virtual time the rejection now takes under 2 s with no shortcut, and that test fails without the change (`light::bridge_sales`). No gain was measured on real processes.
+With that change the rejection took under 2 s on virtual time with no shortcut, and its test failed without it. No gain was measured on real processes, and the phone at 89 s was not traced.
