@@ -51,13 +51,7 @@ pub fn idle_valley(size: usize, rows: usize, backlog: usize) -> Valley {
     valley_that_loses(size, rows, backlog, 0, |_| false)
 }
 
-pub fn valley_that_loses(
-    size: usize,
-    rows: usize,
-    backlog: usize,
-    payments: u64,
-    is_lost: fn(&Message) -> bool,
-) -> Valley {
+fn valley_that_loses(size: usize, rows: usize, backlog: usize, payments: u64, is_lost: fn(&Message) -> bool) -> Valley {
     let (mut mesh, wallets) = (Mesh::new(&format!("LGG{}", "l".repeat(size))), FIRST..FIRST + size);
     mesh.has_lanes = true;
     lose(&mut mesh, is_lost);
@@ -94,7 +88,7 @@ pub fn is_piece(message: &Message) -> bool {
     matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Piece(..))))
 }
 
-pub fn is_relayed_shortcut(message: &Message) -> bool {
+fn is_relayed_shortcut(message: &Message) -> bool {
     matches!(message, Message::Light(Light::Shortcut(Some(route))) if route.links() > 0)
 }
 

@@ -12,10 +12,7 @@ use kestrel_proof::Evidence;
 use kestrel_sync::session;
 use kestrel_wallet::Check;
 
-use super::bridge::{
-    CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, idle_valley, is_piece, is_relayed_shortcut, meet, valley,
-    valley_that_loses,
-};
+use super::bridge::{CROWD, FAR, FIRST, GATEWAY, LARGE, Valley, idle_valley, is_piece, meet, valley};
 use crate::rig::{Dice, LEDGER, Mesh};
 
 const ROWS: usize = 4;
@@ -312,56 +309,31 @@ fn a_wallet_that_waits_its_turn_hears_of_a_payment_that_is_final_already() {
     mesh.within(10, |mesh| mesh.is_final(waiting, &send));
 }
 
-/// The stall has only the far node's word for this payment, so a name alone does not show that it has lost.
-fn confirm_payment_to_stall(mesh: &mut Mesh) -> BlockId {
-    let [to_far, to_stall] = [FAR, STALL].map(|payee| fixture::send(mesh.address(payee), 1));
-    for _ in 0..3_000 {
-        sign_at(mesh, FAR, STRANGER, to_far.clone());
-    }
-    let send = sign_at(mesh, FAR, STRANGER, to_stall);
-    mesh.wait(10);
-    send
-}
-
-fn confirmed_verdict(mesh: &Mesh, send: &BlockId) -> Option<Verdict> {
-    mesh[STALL].view().unwrap().payment(send).unwrap().confirmed.map(|it| it.verdict)
-}
-
-/// The gateway tells the far node that a rival of one of the send's ancestors has won.
-fn name_rival(mesh: &mut Mesh, send: &BlockId) {
-    let fixture = &mesh.town.fixture;
-    let winner = BlockId { seq: send.seq - 100, hash: Hash::default(), ..*send };
-    let batch = WinnerBatch::sign(&fixture.network, &fixture.ledger, (99, Hash::default()), vec![winner]);
-    let name = WinnerMessage::of(&fixture.network, batch);
-    mesh.say(GATEWAY, FAR, name);
-}
-
+/// The stall has only the far node's word for the payment, so the name alone does not show that it has lost.
 #[test]
 fn a_cheated_stall_has_its_rejection_ahead_of_the_reports_that_fill_its_road() {
     let mut mesh = valley(CROWD, ROWS, LARGE).mesh;
-    let send = confirm_payment_to_stall(&mut mesh);
+    let [to_far, to_stall] = [FAR, STALL].map(|payee| fixture::send(mesh.address(payee), 1));
+    for _ in 0..3_000 {
+        sign_at(&mut mesh, FAR, STRANGER, to_far.clone());
+    }
+    let send = sign_at(&mut mesh, FAR, STRANGER, to_stall);
+    mesh.wait(10);
     meet(&mut mesh, is_piece);
     mesh.wait(30);
-    assert_eq!(confirmed_verdict(&mesh, &send), Some(Verdict::Applied));
+    let shown = |mesh: &Mesh| mesh[STALL].view().unwrap().payment(&send).unwrap().confirmed.map(|it| it.verdict);
+    assert_eq!(shown(&mesh), Some(Verdict::Applied));
 
     mesh.meddle(|from, to, message| {
         let is_queued = (from, to) == (FAR, FIRST) && message.lane() == Lane::News;
         if is_queued || is_piece(&message) { Vec::new() } else { vec![message] }
     });
-    name_rival(&mut mesh, &send);
-    mesh.within(2, |mesh| confirmed_verdict(mesh, &send) == Some(Verdict::Lost));
-}
-
-/// Its watch waits at the far node for the bridge's ration, with those of the whole crowd.
-#[test]
-fn a_cheated_stall_with_no_shortcut_has_its_rejection_ahead_of_its_watch() {
-    let mut mesh = valley_that_loses(CROWD, ROWS, LARGE, 3, is_relayed_shortcut).mesh;
-    let send = confirm_payment_to_stall(&mut mesh);
-    meet(&mut mesh, |message| is_piece(message) || is_relayed_shortcut(message));
-    mesh.wait(5);
-    assert_eq!(confirmed_verdict(&mesh, &send), Some(Verdict::Applied));
-    name_rival(&mut mesh, &send);
-    mesh.within(2, |mesh| confirmed_verdict(mesh, &send) == Some(Verdict::Lost));
+    let fixture = &mesh.town.fixture;
+    let winner = BlockId { seq: send.seq - 100, hash: Hash::default(), ..send };
+    let batch = WinnerBatch::sign(&fixture.network, &fixture.ledger, (99, Hash::default()), vec![winner]);
+    let name = WinnerMessage::of(&fixture.network, batch);
+    mesh.say(GATEWAY, FAR, name);
+    mesh.within(2, |mesh| shown(mesh) == Some(Verdict::Lost));
 }
 
 #[test]

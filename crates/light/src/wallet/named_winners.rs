@@ -10,7 +10,7 @@ use kestrel_sync::Clock;
 
 use super::LightWallet;
 use crate::query::MOST_URGENT_BLOCKS;
-use crate::{Destination, Relay, Request};
+use crate::{Relay, Request, Way};
 
 impl LightWallet {
     /// Takes an authentic batch that is durable, or will be before anybody hears of it.
@@ -43,16 +43,15 @@ impl LightWallet {
     }
 
     /// Names come just when a whole valley's watches fill the roads, so the first few of those payments go ahead of the watch.
-    /// With no shortcut the watch waits for the bridge, and the node there answers this check itself.
     pub(super) fn ask_about_suspects(&mut self, clock: &Clock, relay: &mut Relay) {
         if self.queries.shortcut.suspects.is_empty() || !self.queries.is_free_for_payees(clock) {
             return;
         }
         let suspects = std::mem::take(&mut self.queries.shortcut.suspects);
-        if self.routed_to.is_some_and(Destination::is_trusted) {
+        if self.queries.shortcut.way_to_certified_node(clock) == Way::Shortcut {
             let blocks = suspects.into_iter().take(MOST_URGENT_BLOCKS).collect();
             let request = Request::Check { blocks, payees: Vec::new() };
-            let query = self.sign_for(self.queries.shortcut.way_to_certified_node(clock), request, Evidence::default());
+            let query = self.sign_for(Way::Shortcut, request, Evidence::default());
             self.queries.send_for_payees(clock, self.holdings.held.network(), relay, query);
         }
     }
