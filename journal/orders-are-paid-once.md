@@ -80,10 +80,13 @@ With no tags, a solvent payer was asked about a new loser, where her wallet shou
 **Fix.** An order that is refused for a request's earlier payments reviews the history, and is tried once more. Other orders cost what they did.
 **Test.** `restarted_full_wallet_calls_a_refunded_request_paid`.
 
-### Open: a retry that its payer has discharged is "Hand it over" again
-A served payment names no request, and loses to its retry. The stall knows a retry only by its note or by her own discharge, and seeks no seal once the payer has discharged the loser.
-The payer's discharge names the retry, but a light stall would need that in her statement, which is a change of format. No cure was tried.
-`retry_that_its_payer_has_discharged_is_handed_over_again` and `discharged_retry_is_handed_over_again_by_a_full_stall` are expected to fail.
+### A retry that its payer had discharged was "Hand it over" again
+A served payment names no request, and loses to its retry. 
+**Cause.** The stall knew a retry only by its note or by her own discharge, and sought no seal once the payer had discharged the loser.
+**Fix.** She goes on seeking the seal while a served loser has an unserved winner at its price. The seal proves the order, so a second purchase is never taken for a retry.
+The payer's discharge names the retry too, but a light stall would need that in her statement, and stored statements would need a migration. That was not built.
+**Tests.** `retry_that_its_payer_has_discharged_is_handed_over_again` and `discharged_retry_is_handed_over_again_by_a_full_stall`.
+**Left.** She must have witnessed the loser, and the retry's witness must be within three links. A screen that opens the retry in the 45 s before she asks is still told "Hand it over".
 
 ### Two tests had become weaker
 One expected failure had both forms of [what remains](#what-remains), and stopped at its first panic, so the form that pays twice never ran. Each form now has a test, which runs all its cases and allows only its own symptom.

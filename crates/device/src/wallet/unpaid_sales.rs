@@ -12,6 +12,7 @@ use kestrel_wallet::history::Direction;
 use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{Owner, Payment, View};
 
+use super::order_tags::PossibleRetry;
 use crate::{Context, Node, Wallet};
 
 /// A loser's retry is sought among so many of the latest payments at its price.
@@ -80,16 +81,15 @@ fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId
     unpaid
 }
 
-/// Each loser with each final winner that may be its retry. There are none once the payer has settled any, since her own count
-/// may then have used that winner for another loser.
-fn possible_retries<'a>(view: &dyn View, sends: &'a [Alike]) -> impl Iterator<Item = (BlockId, BlockId)> + use<'a> {
-    let is_untouched = sends.iter().all(|send| !send.has_lost() || view.owing(&send.id).repaid == 0);
-    let ordinary = sends.iter().filter(move |send| is_untouched && send.payment.repays.is_none());
+/// Each loser with each final winner that may be its retry.
+fn possible_retries<'a>(view: &dyn View, sends: &'a [Alike]) -> impl Iterator<Item = PossibleRetry> + use<'a> {
+    let may_discharge = sends.iter().all(|send| !send.has_lost() || view.owing(&send.id).repaid == 0);
+    let ordinary = sends.iter().filter(|send| send.payment.repays.is_none());
     let has_won = |send: &&Alike| send.payment.judgement.is_final && send.payment.judgement.verdict == Verdict::Applied;
     ordinary.clone().filter(|send| send.has_lost()).flat_map(move |loser| {
         let winners =
             ordinary.clone().rev().filter(has_won).filter(|it| it.request.is_none() || it.request == loser.request);
-        winners.take(MOST_RIVALS).map(|winner| (loser.id, winner.id))
+        winners.take(MOST_RIVALS).map(move |winner| PossibleRetry { loser: loser.id, winner: winner.id, may_discharge })
     })
 }
 
@@ -104,7 +104,10 @@ impl<D: Disk> Wallet<D> {
         };
         let mut pairs = Vec::new();
         for sends in self.incomes_like_lost_sales(cx, owner, &*view).into_values() {
-            pairs.extend(possible_retries(&*view, &sends).filter(|(loser, winner)| !precedes(winner, loser)));
+            let may_be_served_twice =
+                |it: &PossibleRetry| owner.served(&it.loser).is_some() && owner.served(&it.winner).is_none();
+            let possible = possible_retries(&*view, &sends).filter(|it| !precedes(&it.winner, &it.loser));
+            pairs.extend(possible.filter(|it| it.may_discharge || may_be_served_twice(it)));
             let mut unpaid = unpaid(&*view, &sends, precedes);
             unpaid.retain(|loser, _| !owner.has_declared(Purpose::Waives(*loser)));
             if let Some(first) = unpaid.keys().next()
@@ -146,8 +149,8 @@ impl<D: Disk> Wallet<D> {
         for number in owner.history().lost_incomes() {
             let Some(payment) = view.listed(number) else { continue };
             let send = view.id_of(number);
-            let is_owed = entries[&number].state.owing.owed > 0;
-            if self.answered(&send).is_none() && !(is_owed && self.has_order_secret(&send)) {
+            let seeks_retry = entries[&number].state.owing.owed > 0 || owner.served(&send).is_some();
+            if self.answered(&send).is_none() && !(seeks_retry && self.has_order_secret(&send)) {
                 continue;
             }
             // A light wallet may have forgotten the repayment.

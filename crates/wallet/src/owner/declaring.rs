@@ -48,9 +48,9 @@ impl Owner {
         is_news
     }
 
-    /// The lost payments to her that she has discharged, or is about to, because this winner is their retry.
+    /// The lost payments to her that she has discharged because this winner is their retry.
     pub fn incomes_retried_by(&self, winner: &BlockId) -> Vec<BlockId> {
-        let mut discharges = self.declared.retried_incomes.clone();
+        let mut discharges = Vec::new();
         for purpose in self.declared.blocks.keys() {
             if let Purpose::Discharges(discharge) = purpose {
                 discharges.push(*discharge);

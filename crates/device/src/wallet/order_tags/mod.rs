@@ -18,6 +18,7 @@ use kestrel_wallet::{Owner, View};
 
 pub use self::book::ORDER_TAGS_FILE;
 use self::book::TagBook;
+pub(super) use self::retried_incomes::PossibleRetry;
 use crate::{Context, Message, Node, TagMessage, Wallet};
 
 /// How many relays each try may cross. After the last, only a new link is asked, as far as in the first.

@@ -68,7 +68,7 @@ impl<D: Disk> Wallet<D> {
         let request = self.note(retry).and_then(|note| note.request);
         let mut losers = request.map(|request| self.sends_about(request)).unwrap_or_default();
         losers.retain(|send| view.payment(send).is_some_and(|payment| payment.shown().verdict == Verdict::Lost));
-        losers.extend(owner.incomes_retried_by(retry));
+        losers.extend(owner.incomes_retried_by(retry).into_iter().chain(self.sealed_loser_of(retry)));
         losers.retain(|loser| loser.account == retry.account && loser != retry);
         losers.iter().filter_map(|loser| owner.served(loser)).min_by_key(|served| served.was_risky)
     }
