@@ -17,7 +17,7 @@ Taking the same kiosk's plain pass instead would let its old disk end the disput
 
 **Tests.** `dispute_covers_the_payers_next_sale`, `failed_check_covers…`, `dispute_covers_money_that_the_payer_passes_through_a_friend`, and for the other direction `next_sale_of_an_honest_payer…`.
 
-**Cost.** An honest payer whose sale was disputed or failed is Risky at that stall until she meets that kiosk or a gateway again. A lattice that has taken over from a light wallet doubts only his own later sends, and not a friend's.
+**Cost.** An honest payer whose sale was disputed or failed is Risky at that stall until the stall meets a gateway, or that kiosk resolves its dispute. A lattice that has taken over from a light wallet doubts only his own later sends, and not a friend's.
 
 ## A backlog that is no longer offered
 **Found by** a review of the known issues.
@@ -98,3 +98,33 @@ A phone that is late at every wake-up has Risky sales while a certified node see
 | **Count one that is later than the calendar** | Chosen. It cures a slow calendar, such as 1970 after a flat battery. Only such a device can be misled by a recording. |
 
 The test is `a_stall_with_a_slow_calendar…`. That of a fast calendar is still expected to fail, and kiosks still sign no heartbeats.
+
+## What an independent test of these fixes found
+Each on real processes, with a control.
+
+| Find | Cause | Fix | Test |
+|---|---|---|---|
+| A passer-by made honest sales Risky for good, though his whole backlog had come by another way. **These fixes caused that.** | His link broke before his heads were named, so no block could end the dispute, and now no time did. | Once such a backlog is no longer awaited, and every account that it touches has had a block, it reaches no later one. | `backlog_with_unnamed_heads_reaches_no_later_sale…` |
+| A light stall accepted the next sale of a replayed state once the kiosk was away. | The word that a leaf has overtaken a payment was left out of what counts against later blocks. | It counts while that payment is unclaimed. | `a_light_stall_that_was_told_of_a_replay…` |
+| So did a full stall after a restart. | The leaf was only in memory, and the stored doubt covered one send. | It covers the account's later sends. | `a_full_stall_that_has_seen_the_payers_newer_leaf…` |
+| A friend spent what the payer had given him just before the disputed sale. | Only later blocks were covered. | A source is doubted for a word against any block of its account, unless that very node has judged the payment. | `dispute_covers_money_that_the_payer_has_given…` |
+
+The first cure is a guess and not evidence, so it clears no payment that has come already, the backlog's own among them. Money that needs those stays Risky until it is final, or the holder is back.
+
+**Still open.** A kiosk that restarts after its merge, before the stall has asked again, never resolves its dispute. That was so for the one sale, and is now so for the payer's later ones too, until the first is final.
+Taking its plain pass would let an old disk end a dispute, which is worse. The kiosk could store the blocks that it has reported, since a disk that has one also has its dispute or what ended it. There was no time to build that.
+`next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since` is expected to fail.
+
+## Offline trade
+All on debug builds, on a machine whose load was over 100.
+
+| Run | Cut-off sales accepted | In town |
+|---|---|---|
+| `bench/travel.py`, seed 145937 | 97 of 97 | 37 of 37 |
+| Seed 165949 | 91 of 95 | 44 of 44 |
+| Seed 774823 | 101 of 101 | 40 of 40 |
+
+That is 289 of 293, and just under the aim of 99 in 100. The four were the village's first sales after the cut, each still at Wait after 25 s with clean money and no doubt, so by reading they waited for finality.
+Ten repeats of that step, five of them on the code before these fixes, showed no such wait. It was not traced further. Three more orders were refused with `payee-behind`, and so were no sales.
+
+With two notaries away, a light and a full stall beside a gateway each accepted 3 sales of 3, after 60 s.

@@ -404,7 +404,7 @@ fn a_root_that_a_walker_has_brought_delays_nothing() {
 
 /// The payer has spent most of his money in town. He pays the light stall from the rest, and she shows the kiosk his leaf.
 /// He then goes back to an old disk, and signs so many blocks before he pays.
-fn replay_at_a_kiosk_that_has_seen_the_leaf(padding: u64) -> (Mesh, BlockId) {
+fn replay_at_a_kiosk_that_has_seen_the_leaf(padding: u64, stall: usize) -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGGlll");
     let (old, other_stall) = (mesh.backup(PAYER), 5);
     mesh.chain(&[LEDGER, TOWN, PAYER]);
@@ -428,7 +428,7 @@ fn replay_at_a_kiosk_that_has_seen_the_leaf(padding: u64) -> (Mesh, BlockId) {
     mesh.within(200, |mesh| mesh[PAYER].may_sign());
     mesh.cut_off(PAYER);
     (1..=padding).for_each(|cents| _ = mesh.pay(PAYER, LIGHT_STALL, cents));
-    let order = mesh.order(NODE, 49);
+    let order = mesh.order(stall, 49);
     let send = mesh.submit_within(70, PAYER, &order).unwrap();
     mesh.join(PAYER, NODE);
     mesh.within(10, |mesh| mesh.is_applied(NODE, &send));
@@ -438,7 +438,7 @@ fn replay_at_a_kiosk_that_has_seen_the_leaf(padding: u64) -> (Mesh, BlockId) {
 #[test]
 fn a_full_stall_that_has_seen_the_payers_newer_leaf_accepts_no_older_state() {
     for padding in [0, 3] {
-        let (mut mesh, send) = replay_at_a_kiosk_that_has_seen_the_leaf(padding);
+        let (mut mesh, send) = replay_at_a_kiosk_that_has_seen_the_leaf(padding, NODE);
         for _ in 0..2 {
             mesh.throughout(70, |mesh| !is_accepted(mesh, NODE, &send));
             assert_eq!(
@@ -448,7 +448,23 @@ fn a_full_stall_that_has_seen_the_payers_newer_leaf_accepts_no_older_state() {
             mesh.cut_power(NODE);
             mesh.join(PAYER, NODE);
         }
+        let next = mesh.pay(PAYER, NODE, 48);
+        mesh.throughout(70, |mesh| !is_accepted(mesh, NODE, &next));
+        assert!(mesh.is_applied(NODE, &next));
     }
+}
+
+#[test]
+fn a_light_stall_that_was_told_of_a_replay_does_not_accept_the_next_sale_unchecked() {
+    let (mut mesh, send) = replay_at_a_kiosk_that_has_seen_the_leaf(0, LIGHT_STALL);
+    mesh.join(NODE, LIGHT_STALL);
+    mesh.within(20, |mesh| mesh.is_applied(LIGHT_STALL, &send) && mesh.check(LIGHT_STALL, &send) == Check::Failed);
+    mesh.cut_off(NODE);
+    mesh.wait(70);
+    mesh.join(PAYER, LIGHT_STALL);
+    let next = mesh.pay(PAYER, LIGHT_STALL, 48);
+    mesh.throughout(70, |mesh| !is_accepted(mesh, LIGHT_STALL, &next));
+    assert!(mesh.is_applied(LIGHT_STALL, &next));
 }
 
 #[test]

@@ -257,7 +257,72 @@ fn dispute_covers_money_that_the_payer_passes_through_a_friend() {
 }
 
 #[test]
+fn dispute_covers_money_that_the_payer_has_given_a_friend_just_before() {
+    let give_first = |mesh: &mut Mesh| {
+        hear_of_payers_spending(mesh);
+        mesh.join(PAYER, FRIEND);
+        let source = mesh.pay(PAYER, FRIEND, 100);
+        mesh.within(70, |mesh| mesh.is_claimed(FRIEND, &source));
+        mesh.cut_off(FRIEND);
+    };
+    for mut mesh in after_leaving_the_kiosk(give_first).take(3) {
+        let send = mesh.pay(FRIEND, LIGHT_STALL, BALANCE + 1);
+        mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
+        assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
+    }
+}
+
+/// The link breaks before the heads are named. The payer is honest, and the backlog then comes by another way or not at all.
+#[test]
+fn backlog_with_unnamed_heads_reaches_no_later_sale_once_all_its_accounts_have_news() {
+    for (blocks, has_come) in [(1, true), (1, false), (Config::DEFAULT.large_blocks + 1, true)] {
+        let mut mesh = Mesh::new(KINDS);
+        mesh.join(PAYER, TOWN);
+        mesh.wait(10);
+        let earlier = mesh.pay(PAYER, TOWN, 1);
+        mesh.within(30, |mesh| mesh.is_claimed(TOWN, &earlier));
+        mesh.cut_off(PAYER);
+        give_town_backlog(&mut mesh, blocks);
+        mesh.meddle(|from, _, message| match message {
+            Message::Session(
+                session::Message::Frame(_, session::Frame::Reconcile(_)) | session::Message::Status(_),
+            ) => {
+                vec![message]
+            }
+            Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if from == TOWN => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.join(TOWN, NODE);
+        mesh.within(10, |mesh| mesh[NODE].lattice().dispute_revision().is_some());
+        mesh.cut_off(TOWN);
+        mesh.stop_meddling();
+        if has_come {
+            mesh.join(TOWN, OTHER_KIOSK);
+            mesh.wait(60);
+            mesh.cut_off(TOWN);
+            mesh.join(OTHER_KIOSK, NODE);
+        }
+        mesh.wait(Timer::ClaimedCheckpoints.period().as_secs() + 130);
+        mesh.join(PAYER, NODE);
+        let send = mesh.pay(PAYER, NODE, 49);
+        mesh.wait(10);
+        assert_eq!(advice(&mut mesh, NODE, &send), Some(if has_come { Advice::Accept } else { Advice::Risky }));
+    }
+}
+
+#[test]
 fn next_sale_of_an_honest_payer_is_accepted_once_the_kiosk_has_the_backlog() {
+    assert!(accepts_honest_sales_after_the_merge(false));
+}
+
+/// The stall cannot tell that kiosk from one on an old disk. See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "an honest payer stays risky")]
+fn next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since() {
+    assert!(accepts_honest_sales_after_the_merge(true), "an honest payer stays risky");
+}
+
+fn accepts_honest_sales_after_the_merge(restarts_kiosk: bool) -> bool {
     let mut mesh = payer_back_from_town(true);
     mesh.join(PAYER, LIGHT_STALL);
     mesh.wait(10);
@@ -269,8 +334,13 @@ fn next_sale_of_an_honest_payer_is_accepted_once_the_kiosk_has_the_backlog() {
     mesh.throughout(70, |mesh| !is_accepted(mesh, LIGHT_STALL, &next));
     finish_download(&mut mesh);
     mesh.wait(60);
+    if restarts_kiosk {
+        mesh.cut_power(NODE);
+        mesh.join(TOWN, NODE);
+    }
     mesh.join(NODE, LIGHT_STALL);
-    mesh.within(60, |mesh| [first, next].iter().all(|send| is_accepted(mesh, LIGHT_STALL, send)));
+    mesh.wait(60);
+    [first, next].iter().all(|send| is_accepted(&mut mesh, LIGHT_STALL, send))
 }
 
 #[test]

@@ -95,6 +95,9 @@ struct Names {
     /// So many of the first are known to be held.
     #[serde(skip)]
     held: usize,
+    /// If some are unnamed: so many of the first accounts are untouched, or have had a block since.
+    #[serde(skip)]
+    with_news: usize,
     /// While a bundle is arriving: the first block since. Such a block ends no account's dispute by itself until the merge is over.
     #[serde(skip)]
     merging_from: Option<Ref>,
@@ -145,6 +148,13 @@ impl Comparison {
     fn touches(&self, account: Acct) -> bool {
         self.wanted > 0 && self.is_untouched.get(account.0 as usize) != Some(&true)
     }
+}
+
+/// Whether an account has a block with this number or a later one, or has none at all.
+fn has_block_since(lattice: &Lattice<impl BlockStore>, account: Acct, first: Ref) -> bool {
+    let winners = lattice.winners(account);
+    winners.first().is_none_or(|open| open >= first)
+        || winners.last().into_iter().chain(lattice.others(account)).any(|at| at >= first)
 }
 
 impl Backlog {
@@ -200,12 +210,7 @@ impl Backlog {
             }
             Holder::Unknown { mark, together } => {
                 // Between them the two ends must have a block of every touched account that was not held at the mark.
-                let has_news = |account: Acct| {
-                    let winners = lattice.winners(account);
-                    winners.first().is_none_or(|open| open.0 >= mark)
-                        || winners.last().into_iter().chain(lattice.others(account)).any(|at| at.0 >= mark)
-                        || later.touches(account)
-                };
+                let has_news = |account: Acct| has_block_since(lattice, account, Ref(mark)) || later.touches(account);
                 let mut touched = (0..).map(Acct).zip(&self.is_untouched).filter(|(_, is_untouched)| !**is_untouched);
                 later.mark.saturating_add(later.wanted) >= together && touched.all(|(account, _)| has_news(account))
             }
@@ -310,6 +315,25 @@ impl Backlog {
         let next = heads[*held..].iter().take(HEADS_A_REVIEW);
         *held += next.take_while(|head| head.find(lattice, key).is_some()).count();
         is_named && checkpoint.is_none() && *held == heads.len()
+    }
+
+    /// Nobody but its holder can show that a backlog with unnamed heads has come. Once it is no longer awaited, and every
+    /// account that it touches has had a block, it most likely has. It then reaches no later block. Says whether that is news.
+    pub fn end_if_probably_held(&mut self, lattice: &Lattice<impl BlockStore>) -> bool {
+        let Some((first, ENDLESS)) = self.overdue else { return false };
+        if self.is_named() || self.open_from.is_some() || self.arriving_since.is_some() {
+            return false;
+        }
+        let done = self.names.with_news;
+        let next = (done as u32..).map(Acct).zip(&self.is_untouched[done..]);
+        let has_news =
+            |(account, is_untouched): &(Acct, &bool)| **is_untouched || has_block_since(lattice, *account, first);
+        self.names.with_news += next.take_while(has_news).count();
+        if self.names.with_news < self.is_untouched.len() {
+            return false;
+        }
+        self.overdue = Some((first, Ref(lattice.len())));
+        true
     }
 
     /// Whether its time has run out, and no block that is not final is in dispute for it.

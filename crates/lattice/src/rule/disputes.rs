@@ -276,7 +276,12 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Says whether any dispute or backlog can still put a new block in dispute, and drops decided disputes as it meets them.
     pub fn review_disputes(&mut self) -> bool {
-        if !self.take_backlogs(Backlog::review).is_empty() {
+        let mut has_ended = false;
+        let held = self.take_backlogs(|backlog, lattice| {
+            has_ended |= backlog.end_if_probably_held(lattice);
+            backlog.review(lattice)
+        });
+        if has_ended || !held.is_empty() {
             self.revise_disputes();
         }
         while let Some(((account, dispute), _)) = self.disputes.overdue.first_key_value()

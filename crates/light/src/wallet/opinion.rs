@@ -14,7 +14,7 @@ use kestrel_wallet::Check;
 use kestrel_wallet::advice::Basis;
 use kestrel_wallet::provenance::{Search, TRACE_BUDGET};
 
-use super::checks::base_of;
+use super::checks::{Objection, base_of};
 use super::provenance::LightChains;
 use super::{Entry, LightWallet};
 use crate::{Destination, DisputeState, SignedConfirmation, Standing};
@@ -141,15 +141,28 @@ impl LightWallet {
         !self.checks.has_gateways_verdict(send) && self.with_sources(send).any(|id| self.checks.is_disputed(id))
     }
 
-    /// Whether a node's dispute or warning still stands against an earlier block of the payer's, or of a source's account.
-    /// Whatever rejects that block can reject all that follow it, and only the ledger can tell otherwise.
+    /// Whether a node's dispute or warning still stands against an earlier block of the payer's, or against a source's account.
+    /// Whatever rejects one block can reject all that follow it, and only the ledger can tell otherwise.
     pub(super) fn inherits_doubt(&self, send: &BlockId) -> bool {
-        !self.checks.has_gateways_verdict(send)
-            && self.with_sources(send).any(|id| self.checks.is_risky(id) || self.follows_doubted_block(id))
+        if self.checks.has_gateways_verdict(send) {
+            return false;
+        }
+        self.objections(send).any(|objection| objection.block.seq < send.seq)
+            || self.with_sources(send).skip(1).any(|source| self.is_source_doubted(source, send))
     }
 
-    fn follows_doubted_block(&self, id: &BlockId) -> bool {
-        self.checks.doubted_before(id).any(|earlier| !self.is_settled_past(&earlier))
+    /// A word against a later block counts too, since its cause may lie further back. Only that node can tell how far.
+    fn is_source_doubted(&self, source: &BlockId, send: &BlockId) -> bool {
+        let (last, speaker) = (BlockId { seq: u32::MAX, ..*source }, self.checks.cut_off_speaker(send));
+        self.objections(source).next().is_some() || self.objections(&last).any(|it| Some(it.node) != speaker)
+    }
+
+    /// Those of [`super::checks::Checks::objections`] that the ledger has not decided. To be overtaken counts only against
+    /// a payment that it has kept the owner from claiming.
+    fn objections(&self, id: &BlockId) -> impl Iterator<Item = Objection> {
+        let is_unclaimed = |block: &BlockId| self.payments.get(block).is_some_and(|entry| entry.claim.is_none());
+        let undecided = self.checks.objections(id).filter(|it| !self.is_settled_past(&it.block));
+        undecided.filter(move |it| !it.is_overtaken || is_unclaimed(&it.block))
     }
 
     /// Whether the ledger is known to have decided this sequence number of the block's account.
@@ -299,9 +312,7 @@ impl LightWallet {
         let mut last_of_each = BTreeMap::from_iter(search.sources().iter().map(|source| (source.account, *source)));
         last_of_each.retain(|account, _| ![self.me, send.account].contains(account));
         let sources = Vec::from_iter(last_of_each.into_values());
-        let is_doubted = |source| {
-            self.checks.is_disputed(source) || self.checks.is_risky(source) || self.follows_doubted_block(source)
-        };
+        let is_doubted = |source| self.checks.is_disputed(source) || self.is_source_doubted(source, &send);
         if !cannot_judge && !sources.iter().any(is_doubted) {
             return;
         }

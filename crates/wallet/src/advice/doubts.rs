@@ -145,15 +145,19 @@ impl Warnings {
     }
 
     /// What they say of a provisional payment, in a store that has all the blocks up to this checkpoint.
-    /// A failed check or a dispute also counts against its account's later blocks, until it `is_settled`.
+    /// A failed check, a dispute or an outdated proof also counts against its account's later blocks, until it `is_settled`.
     pub fn check(&self, send: &BlockId, checkpoint: u64, is_settled: impl Fn(&BlockId) -> bool) -> Option<Check> {
         let earlier = BlockId { account: send.account, seq: 0, hash: Hash::default() }..*send;
-        let mut doubted = self.failed.range(earlier.clone()).chain(self.disputed.range(earlier));
+        let mut doubted = self.failed.range(earlier.clone()).chain(self.disputed.range(earlier.clone()));
         if self.failed.contains(send) {
             Some(Check::Failed)
         } else if self.unanswered.contains(send) || doubted.any(|id| !is_settled(id)) {
             Some(Check::Unanswered)
-        } else if self.outdated.get(send).is_some_and(|number| checkpoint < *number) {
+        } else if self
+            .outdated
+            .range(earlier.start..=*send)
+            .any(|(id, root)| checkpoint < *root && (id == send || !is_settled(id)))
+        {
             Some(Check::Outdated)
         } else {
             None
