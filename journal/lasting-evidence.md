@@ -100,7 +100,7 @@ A phone that is late at every wake-up has Risky sales while a certified node see
 The test is `a_stall_with_a_slow_calendar…`. That of a fast calendar is still expected to fail, and kiosks still sign no heartbeats.
 
 ## What an independent test of these fixes found
-Each on real processes, with a control.
+Each on real processes, with a control (`regressions/lasting_doubts.py`).
 
 | Find | Cause | Fix | Test |
 |---|---|---|---|
