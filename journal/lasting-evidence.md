@@ -116,15 +116,19 @@ Taking its plain pass would let an old disk end a dispute, which is worse. The k
 `next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since` is expected to fail.
 
 ## Offline trade
-All on debug builds, on a machine whose load was over 100.
+All on debug builds, on a busy machine.
 
 | Run | Cut-off sales accepted | In town |
 |---|---|---|
 | `bench/travel.py`, seed 145937 | 97 of 97 | 37 of 37 |
 | Seed 165949 | 91 of 95 | 44 of 44 |
 | Seed 774823 | 101 of 101 | 40 of 40 |
+| After the independent test's fixes, seed 115778 | 93 of 93 | 40 of 40 |
+| Seed 216682 | 89 of 90 | 41 of 41 |
+| Seed 769082 | 103 of 103 | 36 of 36 |
 
-That is 289 of 293, and just under the aim of 99 in 100. The four were the village's first sales after the cut, each still at Wait after 25 s with clean money and no doubt, so by reading they waited for finality.
-Ten repeats of that step, five of them on the code before these fixes, showed no such wait. It was not traced further. Three more orders were refused with `payee-behind`, and so were no sales.
+The first three give 289 of 293, which is just under the aim of 99 in 100. The four were the village's first sales after the cut, each still at Wait after 25 s with clean money and no doubt, so by reading they waited for finality.
+Ten repeats of that step, five of them on the code before these fixes, showed no such wait. It was not traced further.
+The last three give 285 of 286, and all six 574 of 579. That one was `outdated` at a light stall in the hamlet, a check which these fixes do not change there. Four more orders were refused with `payee-behind`, and so were no sales.
 
 With two notaries away, a light and a full stall beside a gateway each accepted 3 sales of 3, after 60 s.
