@@ -13,11 +13,11 @@ The same was so of a failed check, of money that the payer passed through a frie
 It ends when the earlier block's sequence number is settled, or a gateway has judged the later payment. The warnings that one store hands to another have the disputed blocks too.
 
 **A wrong guess.** Covering every later block would let one false list of rivals keep a payer Risky for good, which `a_false_list_makes_a_stall_wait_once…` forbids.
-Taking the same kiosk's plain pass instead would let its old disk end the dispute. So a kiosk calls a later block *resolved* if it remembers disputing an earlier one, and each node's word on the nearest block counts. Reports do not grow.
+So each node's word on the account's nearest block counts. At first only a kiosk that remembered its dispute could clear a later block, which [was undone](#what-an-independent-test-of-these-fixes-found).
 
 **Tests.** `dispute_covers_the_payers_next_sale`, `failed_check_covers…`, `dispute_covers_money_that_the_payer_passes_through_a_friend`, and for the other direction `next_sale_of_an_honest_payer…`.
 
-**Cost.** An honest payer whose sale was disputed or failed is Risky at that stall until the stall meets a gateway, or that kiosk resolves its dispute. A lattice that has taken over from a light wallet doubts only his own later sends, and not a friend's.
+**Cost.** An honest payer whose sale was disputed or failed is Risky at that stall until the stall meets a gateway, or that kiosk ends its dispute. A lattice that has taken over from a light wallet doubts only his own later sends, and not a friend's.
 
 ## A backlog that is no longer offered
 **Found by** a review of the known issues.
@@ -111,9 +111,10 @@ Each on real processes, with a control (`regressions/lasting_doubts.py`).
 
 The first cure is a guess and not evidence, so it clears no payment that has come already, the backlog's own among them. Money that needs those stays Risky until it is final, or the holder is back.
 
-**Still open.** A kiosk that restarts after its merge, before the stall has asked again, never resolves its dispute. That was so for the one sale, and is now so for the payer's later ones too, until the first is final.
-Taking its plain pass would let an old disk end a dispute, which is worse. The kiosk could store the blocks that it has reported, since a disk that has one also has its dispute or what ended it. There was no time to build that.
-`next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since` is expected to fail.
+**One part was undone.** A kiosk that restarts after its merge, before the stall has asked again, never resolves its dispute. These fixes made the honest payer's later sales Risky too, beside that very kiosk.
+So a node's plain pass of a later block now ends its dispute for that block and those after it (`next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since`).
+The price is that a kiosk on an old disk passes the next sale, as it did before. `kiosk_on_an_old_disk_does_not_pass_the_next_sale…` is expected to fail.
+The kiosk could store the blocks that it has reported, since a disk that has one also has its dispute or what ended it. That would cure both, and was not built.
 
 ## Offline trade
 All on debug builds, on a busy machine.

@@ -161,9 +161,8 @@ const SOMEBODY_IS_BEHIND: [&str; 6] = [
 ];
 
 /// How a light wallet that still lacks the ledger's answers has shown. Any change of timing picks another of these.
-const LIGHT_WALLET_IS_BEHIND: [&str; 5] = [
+const LIGHT_WALLET_IS_BEHIND: [&str; 4] = [
     "has not caught up",
-    "'s chain ends at",
     "has not claimed",
     "), and the ledger says (",
     "as lost (provisional, moving 0), and it is lost (final, moving 0)",
@@ -172,7 +171,8 @@ const LIGHT_WALLET_IS_BEHIND: [&str; 5] = [
 /// In a line of 29 with a lying relay, queries queue for a minute, and a light wallet is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_slow(&[5449078041564], &LIGHT_WALLET_IS_BEHIND);
+    let has_blocks_in_a_queue = "'s chain ends at";
+    replay_slow(&[5449078041564], &[&LIGHT_WALLET_IS_BEHIND[..], &[has_blocks_in_a_queue]].concat());
 }
 
 /// In a slow line of 27, a wallet is still fetching leaves after 300 s. Or the ledger has signed nothing by then, since a cheat who

@@ -3,6 +3,7 @@
 use kestrel_device::Message;
 use kestrel_lattice::{Block, BlockId, Body, Dispute, Verdict};
 use kestrel_sync::{Config, Timer, session};
+use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
@@ -179,7 +180,7 @@ fn another_kiosk_ends_no_dispute() {
 }
 
 /// The kiosk has spoken against the payer's first sale, and the stall has then lost the kiosk. Each of these then happens.
-fn after_leaving_the_kiosk(warn_kiosk: fn(&mut Mesh)) -> impl Iterator<Item = Mesh> {
+fn after_leaving_the_kiosk(warn_kiosk: fn(&mut Mesh), first_check: Check) -> impl Iterator<Item = Mesh> {
     let changes: [fn(&mut Mesh); 4] = [
         |_| {},
         |mesh| mesh.join(OTHER_KIOSK, LIGHT_STALL),
@@ -198,6 +199,7 @@ fn after_leaving_the_kiosk(warn_kiosk: fn(&mut Mesh)) -> impl Iterator<Item = Me
         let first = mesh.pay(PAYER, LIGHT_STALL, 49);
         mesh.within(20, |mesh| mesh.is_applied(LIGHT_STALL, &first));
         mesh.throughout(10, |mesh| !is_accepted(mesh, LIGHT_STALL, &first));
+        assert_eq!(mesh.check(LIGHT_STALL, &first), first_check);
         mesh.cut_off(NODE);
         mesh.wait(70);
         change(&mut mesh);
@@ -226,7 +228,7 @@ fn assert_only_payer_is_doubted(mesh: &mut Mesh) {
 
 #[test]
 fn dispute_covers_the_payers_next_sale() {
-    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending) {
+    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending, Check::Delayed) {
         assert_only_payer_is_doubted(&mut mesh);
     }
 }
@@ -239,14 +241,14 @@ fn refuse_payers_blocks(mesh: &mut Mesh) {
 
 #[test]
 fn failed_check_covers_the_payers_next_sale() {
-    for mut mesh in after_leaving_the_kiosk(refuse_payers_blocks) {
+    for mut mesh in after_leaving_the_kiosk(refuse_payers_blocks, Check::Failed) {
         assert_only_payer_is_doubted(&mut mesh);
     }
 }
 
 #[test]
 fn dispute_covers_money_that_the_payer_passes_through_a_friend() {
-    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending).take(3) {
+    for mut mesh in after_leaving_the_kiosk(hear_of_payers_spending, Check::Delayed).take(3) {
         mesh.join(PAYER, FRIEND);
         let source = mesh.pay(PAYER, FRIEND, 100);
         mesh.within(70, |mesh| mesh.is_claimed(FRIEND, &source));
@@ -265,7 +267,7 @@ fn dispute_covers_money_that_the_payer_has_given_a_friend_just_before() {
         mesh.within(70, |mesh| mesh.is_claimed(FRIEND, &source));
         mesh.cut_off(FRIEND);
     };
-    for mut mesh in after_leaving_the_kiosk(give_first).take(3) {
+    for mut mesh in after_leaving_the_kiosk(give_first, Check::Delayed).take(3) {
         let send = mesh.pay(FRIEND, LIGHT_STALL, BALANCE + 1);
         mesh.throughout(90, |mesh| !is_accepted(mesh, LIGHT_STALL, &send));
         assert_eq!(advice(&mut mesh, LIGHT_STALL, &send), Some(Advice::Risky));
@@ -312,17 +314,31 @@ fn backlog_with_unnamed_heads_reaches_no_later_sale_once_all_its_accounts_have_n
 
 #[test]
 fn next_sale_of_an_honest_payer_is_accepted_once_the_kiosk_has_the_backlog() {
-    assert!(accepts_honest_sales_after_the_merge(false));
+    assert_eq!(accepts_honest_sales_after_the_merge(false), [true, true]);
 }
 
-/// The stall cannot tell that kiosk from one on an old disk. See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "an honest payer stays risky")]
 fn next_sale_of_an_honest_payer_is_accepted_though_the_kiosk_has_restarted_since() {
-    assert!(accepts_honest_sales_after_the_merge(true), "an honest payer stays risky");
+    assert!(accepts_honest_sales_after_the_merge(true)[1], "an honest payer stays risky");
 }
 
-fn accepts_honest_sales_after_the_merge(restarts_kiosk: bool) -> bool {
+/// The stall cannot tell that kiosk from one that has only restarted. See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the next sale is accepted")]
+fn kiosk_on_an_old_disk_does_not_pass_the_next_sale_of_a_payer_whom_it_has_disputed() {
+    let mut mesh = Mesh::new(KINDS);
+    let old_disk = mesh.backup(NODE);
+    disputed_sale(&mut mesh);
+    mesh.start_from(NODE, old_disk);
+    mesh.chain(&[OTHER_KIOSK, NODE, LIGHT_STALL]);
+    mesh.wait(130);
+    let next = mesh.pay(PAYER, LIGHT_STALL, 48);
+    mesh.wait(30);
+    assert!(!is_accepted(&mut mesh, LIGHT_STALL, &next), "the next sale is accepted");
+}
+
+/// The disputed sale, and the next.
+fn accepts_honest_sales_after_the_merge(restarts_kiosk: bool) -> [bool; 2] {
     let mut mesh = payer_back_from_town(true);
     mesh.join(PAYER, LIGHT_STALL);
     mesh.wait(10);
@@ -340,7 +356,7 @@ fn accepts_honest_sales_after_the_merge(restarts_kiosk: bool) -> bool {
     }
     mesh.join(NODE, LIGHT_STALL);
     mesh.wait(60);
-    [first, next].iter().all(|send| is_accepted(&mut mesh, LIGHT_STALL, send))
+    [first, next].map(|send| is_accepted(&mut mesh, LIGHT_STALL, &send))
 }
 
 #[test]
@@ -414,6 +430,9 @@ fn small_backlog_on_its_way_makes_only_its_accounts_wait_and_disputes_nothing() 
         assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Wait));
         mesh.throughout(200, |mesh| !is_accepted(mesh, stall, &send));
         assert!(mesh[NODE].is_in_dispute(&send));
+        // The next reconciliation has named the rival, which gets the whole wait.
+        mesh.throughout(Timer::ClaimedCheckpoints.period().as_secs() + 70, |mesh| !is_accepted(mesh, stall, &send));
+        assert_eq!(advice(&mut mesh, stall, &send), Some(Advice::Risky));
     }
 }
 

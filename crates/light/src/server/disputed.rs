@@ -1,12 +1,11 @@
 //! The blocks that a full node has reported as disputed since its start.
 //!
 //! A light wallet keeps a dispute until the same node calls it resolved. A node says that only of a block in this list, so one
-//! that comes back on an old disk cannot end a dispute which it has forgotten. The wallet holds a dispute against the account's
-//! later blocks too, so the node also says it of such a block that it has judged and does not dispute.
+//! that comes back on an old disk cannot end a dispute which it has forgotten.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore};
 
 use super::Answerer;
 use crate::{Destination, DisputeState, Standing};
@@ -43,17 +42,9 @@ impl Disputed {
             (true, _) if node.lag.is_waiting() => DisputeState::Open,
             (true, _) => DisputeState::Overdue,
             (false, true) => DisputeState::Resolved,
-            (false, false) if self.clears_later_block(node, &standing) => DisputeState::Resolved,
             (false, false) => DisputeState::Unknown,
         };
         Standing { dispute, ..standing }
-    }
-
-    fn clears_later_block<S: BlockStore>(&self, node: &Answerer<S>, standing: &Standing) -> bool {
-        let id = standing.id;
-        self.reported.range(..id).next_back().is_some_and(|earlier| earlier.account == id.account)
-            && standing.judgement.is_some_and(|it| it.verdict == Verdict::Applied)
-            && !node.lattice.is_block_in_dispute(&id)
     }
 
     fn remember(&mut self, id: BlockId) {

@@ -1,13 +1,13 @@
 //! The disputes that certified nodes have reported, of payments to the owner and of their sources.
 //!
 //! **Invariant.** Only the node that has reported a dispute can call it resolved. Another knows nothing of that backlog.
-//! Its word on a block stands for the later blocks of that account, until it speaks of one of those.
+//! Its word on a block stands for the later blocks of that account, until it disputes or passes one of those.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_lattice::{Address, BlockId, Hash, Verdict};
 
 use crate::{DisputeState, SignedConfirmation, Standing};
 
@@ -30,12 +30,15 @@ pub(super) fn up_to(id: &BlockId) -> RangeInclusive<BlockId> {
 impl Disputes {
     /// Takes one standing of a statement, and says whether it is news. A new dispute is noted only if it `matters`.
     pub fn hear(&mut self, standing: &Standing, matters: bool, signed: &Arc<SignedConfirmation>, number: u64) -> bool {
-        let state = standing.dispute;
-        if state == DisputeState::Unknown {
-            return false;
-        }
         let signer = signed.key.address();
-        let is_news = match self.0.get(&standing.id).and_then(|words| words.get(&signer)) {
+        let known = self.0.get(&standing.id).and_then(|words| words.get(&signer));
+        let is_applied = standing.judgement.is_some_and(|it| it.verdict == Verdict::Applied);
+        let state = match standing.dispute {
+            DisputeState::Unknown if known.is_none() && is_applied => DisputeState::Resolved,
+            DisputeState::Unknown => return false,
+            state => state,
+        };
+        let is_news = match known {
             Some(known) => known.state != state,
             // No payer can check her own payment.
             None if matters && standing.id.account != signer => {
