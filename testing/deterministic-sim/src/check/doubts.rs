@@ -98,6 +98,8 @@ struct Doubt {
     is_dispute: bool,
     /// Whether a stand-in delays its check while the lattice awaits a peer's backlog. `backlogs.rs` judges the end of that wait.
     awaits_backlog: bool,
+    /// How many peers were known to hold that backlog. A reconciliation may add the node that has passed the check.
+    holders: usize,
     /// If a stand-in has called its proof outdated: the number of the stand-in's newest state root.
     outdated_at: Option<u64>,
     /// Whether a stand-in served her at the last flush.
@@ -247,7 +249,10 @@ impl World {
                 }
                 _ => false,
             };
-            let has_evidence = had_bundle || growth.bears_on(&doubt) || news.bears_on(&send, &doubt);
+            let holders = device.lattice_if_full().map_or(0, |it| it.holders_of_backlog(&send.account).len());
+            let has_new_holder = doubt.awaits_backlog && news.has_comparison && holders > doubt.holders;
+            doubt.holders = holders;
+            let has_evidence = had_bundle || has_new_holder || growth.bears_on(&doubt) || news.bears_on(&send, &doubt);
             let lacks_evidence = earlier.contains_key(&send) && !has_evidence;
             let stands = lacks_evidence && !(has_merged && doubt.is_dispute);
             let was_doubted = stands && (!is_answered || doubt.is_of_earlier_sale);
