@@ -33,3 +33,25 @@ All but the first are builds with no link-time optimisation, which need about ha
 | 1 to 9 | 8 | 54 | 64 | 77 | 25 | 18 |
 
 The time follows the start of the last full node, and that follows the processor time that is left over. In the last run the gateway took 33 s longer to replay its log than in the one before, though changes 8 and 9 act only after that.
+
+## Each change by itself
+`catchment.py --phones 2000 --trunks 1 --strangers 398000 --elsewhere 226 --rate 1.2 --join-rate 45 --restart-rate 30 --limit 100 --rest 20 --warm --phases power --seed 91003 --tally`, on six cores.
+The program was the release build of 5875254e with these changes and a switch for each, so it had none of the later gains in a full node's start. Four catchments ran side by side on an otherwise idle machine of 32 cores.
+The changes have [these numbers](power-cut-waiting.md#what-changed). Change 7 had no switch, so it is in every row and its gain is not known. Every audit found all 2,000 balances right.
+
+| Left out | 50% | 90% | 99% | Last | Gain at p99 | A phone's head queries, watches on the route, and reports |
+|---|---|---|---|---|---|---|
+| All | 38, 43 | 55, 60 | **70, 74** | 76, 79 | 29 | 34, 36, 93 |
+| None | 24, 28 | 35, 37 | **42, 43** | 44, 46 | | 5, 7, 38 |
+| 1, the window | 24 | 36 | 46 | 51 | 3 | 6, 7, 38 |
+| 2, far nodes are asked late | 31 | 42 | 49 | 53 | 7 | 35, 39, 96 |
+| 3, carried blocks wait | 33 | 46 | 54 | 57 | 11 | 8, 20, 55 |
+| 4, circuits need no tree | 28 | 39 | 48 | 55 | 5 | 6, 8, 39 |
+| 5, asks are kept | 14 | 46 | 51 | 54 | 8 | Few, 5, 36 |
+| 6, fewer wake-ups | 32 | 44 | 50 | 52 | 7 | 5, 7, 38 |
+| 8, the starting gateway | 23 | 36 | 43 | 44 | 0 | Few, 6, 36 |
+| 9, a nearer kiosk | 23 | 31 | 38 | 40 | -5 | 5, 6, 37 |
+
+Each single row is one run on one map, and two runs of one build differed by up to 4 s. So changes 1 and 4 are near the noise. The counts are of messages that a phone sent or relayed.
+**Changes 8 and 9 gained nothing here, and 9 may have lost.** The uplink was never a third full on this map, in any row. Both were made for seed 91002, where the uplink was full for over ten seconds and one kiosk had 950 queries.
+On that map the uplink's busiest ten seconds carried 9.9, 5.6 and 3.4 KB/s in the last three runs above, of which only the last had change 8. If a second map also shows no gain, change 9 should be removed.
