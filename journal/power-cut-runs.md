@@ -55,3 +55,48 @@ The changes have [these numbers](power-cut-waiting.md#what-changed). Change 7 ha
 Each single row is one run on one map, and two runs of one build differed by up to 4 s. So changes 1 and 4 are near the noise. The counts are of messages that a phone sent or relayed.
 **Changes 8 and 9 gained nothing here, and 9 may have lost.** The uplink was never a third full on this map, in any row. Both were made for seed 91002, where the uplink was full for over ten seconds and one kiosk had 950 queries.
 On that map the uplink's busiest ten seconds carried 9.9, 5.6 and 3.4 KB/s in the last three runs above, of which only the last had change 8. If a second map also shows no gain, change 9 should be removed.
+
+## Before and after, at full size
+`catchment.py --phones 6667 --valley --limit 130 --rest 20 --warm --phases power`, on 16 cores of an otherwise idle machine of 32. The release builds of 5875254e and 7ddbb7e5 ran in turn, on three fresh seeds.
+The second also has the other changes up to that commit, among them quicker anchoring in a replay. It lacks the later work on a full node's start.
+**The p99 fell from 58 to 73 s to 40 to 55 s.** That meets the aim of 60 s, and is within 1.6 times the limit of about 35 s. Every run had all 6,667 balances right, no wrong answer and no miss.
+
+The old build is much quicker here than in the first run above. These runs had no peak before the cut, no tally, no builds beside them, and other seeds, and we do not know which of those matters. **The new build was not run with a peak before the cut.**
+
+| Seed | Build | 50% | 90% | 99% | Last | Waited again | First could pay, from its own start: 50%, 90%, 99% | The last payment from before the cut was final after | Warm join, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 92101 | Old | 43.7 | 57.1 | **73.1** | 85.1 | 6,572 | 7, 20, 67 | 130 | 14.2 |
+| | New | 32.3 | 48.5 | **54.9** | 73.2 | 5,884 | 8, 38, 68 | 126 | 18.2 |
+| 92102 | Old | 37.6 | 54.7 | **57.6** | 68.0 | 6,524 | 7, 20, 61 | 131 | 13.8 |
+| | New | 30.2 | 45.4 | **52.1** | 56.7 | 5,903 | 8, 39, 68 | 126 | 15.6 |
+| 92103 | Old | 31.7 | 51.4 | **66.7** | 74.6 | 6,346 | 7, 20, 71 | 115 | 16.5 |
+| | New | 19.7 | 30.9 | **39.5** | 47.8 | 4,624 | 9, 43, 58 | 100 | 16.6 |
+
+**One figure is worse.** A tenth of the phones now need 38 to 43 s or more from their own start until they can first pay, where that was 20 s. That is the cost of asking far nodes late. The join was up to 4 s slower.
+
+| Until 90% were ready, % of the time of | Build | Computing | Waiting for a core | On disk | Sending |
+|---|---|---|---|---|---|
+| the gateway | Old | 12 to 16 | 21 to 33 | 0 | 36 to 45 |
+| | New | 14 to 19 | 17 to 31 | 0 | 28 to 33 |
+| a full node | Old | 6.0 to 6.5 | 14 to 19 | 0 | 2.1 to 3.3 |
+| | New | 6.3 to 6.8 | 11 to 15 | 0 | 2.1 to 2.9 |
+| a light wallet | Old | 0.1 | 1.6 to 2.0 | 0 | 0.8 to 0.9 |
+| | New | 0.1 | 1.2 to 1.7 | 0 | 0.6 to 0.8 |
+
+The rest of each node's time went on waiting for others. A phone had no path to the gateway for 23 to 28 s on average, and then waited for answers for 32 to 33 s before, and 28 to 32 s now.
+
+| | Old | New |
+|---|---|---|
+| Cores idle over the phase, and in its busiest ten seconds | 47 to 48%, and 0 | 44 to 45%, and 0 |
+| The busiest road in its busiest ten seconds, of 20 KB/s | Full | Full |
+| The uplink in its busiest ten seconds, of 10 KB/s | 9.6 to 10.0 | 5.6 to 6.7 |
+| The last 1%: links from a certified node, at the median | 12 to 18 | 14 to 17 |
+
+The last phones were in a few villages with no kiosk near. They had no more work than others, and waited for their answers.
+
+### What stands in the way
+- **The cores are still full while the mesh joins up.** The gateway waits for a core for longer than it computes. In the smaller runs the p99 followed the start of the last full node, by 30 to 60 s.
+- **A road is still full for over ten seconds.** Each circuit on it carries its own copy of the backlog, and a large cell's reports follow.
+- **Most phones still wait twice,** since the ledger comes in reach after their first answers.
+
+The collapse under a shortage of cores, the patchy uplink, the cold join on real links and six catchments were not run again.

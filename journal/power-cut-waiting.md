@@ -1,6 +1,7 @@
 # A catchment's waiting kept its full nodes from starting
 
-After a power cut, 6,667 phones on 16 cores needed 103 s at p99 until they could pay for good. This entry says what they waited for, and what was changed.
+After a power cut, 6,667 phones on 16 cores needed 103 s at p99 until they could pay for good. In three later pairs of runs the old build took 58 to 73 s, and the new one 40 to 55 s.
+This entry says what they waited for, and what was changed.
 [The runs](power-cut-runs.md) have the tables. Figures are measured unless they are marked as calculated. T is the moment of the last start.
 
 ## What a restarted wallet must hear
@@ -60,6 +61,7 @@ Each has a test in `device/tests/light/starting_catchment.rs` or `link/tests/res
 ## Cost
 - In a village that starts one phone after another and really is cut off, a phone whose nearest full node is 10 links away can pay 12 s later, and one that is 34 or more links away 60 s later. A shortage of processor time stretches that up to eight times.
   If that node leaves meanwhile it is never asked, and she waits for it as long as for any silent route.
+- At full size, the p90 from a phone's own start until it can first pay rose from 20 s to about 40 s.
 - A false route in a starting village can put off signing for three minutes, and not two.
 - A carried block reaches a full node later by the same time, or when the stamp has come. Its payer and its payee deliver it at once, as before.
 
