@@ -57,3 +57,4 @@ What was measured or checked, on the commit that each entry names. [Performance]
 - [A catchment after a shortage of cores, and with a patchy uplink](collapse-runs.md)
 - [A catchment after a power cut, before and after its waiting was made cheaper](power-cut-runs.md)
 - [Trade and settlement after the fixes of the worst losses](trade-after-the-worst-losses.md)
+- [The last phone of a merge, before and after the work on speed](speed-of-the-tail.md)
