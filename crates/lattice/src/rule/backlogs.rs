@@ -1,9 +1,7 @@
-//! A peer's backlog, and which of its accounts this node still lacks blocks of.
+//! A peer's large backlog, and which of its accounts this node still lacks blocks of.
 //!
 //! A reconciliation shows which accounts the backlog touches. The peer then names each one's head. An account stays in dispute
 //! until that head is held, whoever brings it. See `journal/named-heads.md`.
-
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -67,9 +65,6 @@ pub(super) struct Backlog {
     /// Once a wait has run out: the first block that is in dispute, and the first after those.
     pub overdue: Option<(Ref, Ref)>,
     names: Names,
-    /// Since when a small one has been on its way, unless it has been left behind. A restart leaves each behind.
-    #[serde(skip)]
-    pub arriving_since: Option<Duration>,
 }
 
 /// Whose later word may take the place of what is known of a backlog.
@@ -139,7 +134,6 @@ impl CountedBacklog {
             open_from: if end.is_none() { Some(Ref(self.mark)) } else { None },
             overdue: end.map(|end| (Ref(self.mark), end)),
             names: Names::default(),
-            arriving_since: None,
         }
     }
 }
@@ -160,23 +154,14 @@ fn has_block_since(lattice: &Lattice<impl BlockStore>, account: Acct, first: Ref
 impl Backlog {
     const ALL_NAMED: u64 = 1 << u32::BITS;
 
-    pub fn new(comparison: &Comparison) -> Self {
+    pub fn new(comparison: Comparison) -> Self {
         Self {
             holder: Holder::Peer(comparison.peer, comparison.peer_blocks),
-            is_untouched: comparison.is_untouched.clone(),
+            is_untouched: comparison.is_untouched,
             open_from: Some(Ref(comparison.mark)),
             overdue: None,
             names: Names { key: comparison.key, merging_from: Some(Ref(comparison.mark)), ..Names::default() },
-            arriving_since: None,
         }
-    }
-
-    /// A small one comes at once or not at all, so it gets none of the time that the node has for waiting.
-    pub fn small(comparison: &Comparison, now: Duration) -> Self {
-        let mut backlog = Self { arriving_since: Some(now), ..Self::new(comparison) };
-        backlog.names.merging_from = None;
-        backlog.stop_waiting();
-        backlog
     }
 
     pub fn peer(&self) -> Option<(Address, u32)> {
@@ -233,7 +218,6 @@ impl Backlog {
     pub fn take_over_from(&mut self, earlier: &Self) {
         self.open_from = self.open_from.into_iter().chain(earlier.open_from).min();
         self.add_overdue(earlier.overdue);
-        self.arriving_since = self.arriving_since.min(earlier.arriving_since);
     }
 
     /// The node no longer expects it soon. That ends no doubt.
@@ -321,7 +305,7 @@ impl Backlog {
     /// account that it touches has had a block, it most likely has. It then reaches no later block. Says whether that is news.
     pub fn end_if_probably_held(&mut self, lattice: &Lattice<impl BlockStore>) -> bool {
         let Some((first, ENDLESS)) = self.overdue else { return false };
-        if self.is_named() || self.open_from.is_some() || self.arriving_since.is_some() {
+        if self.is_named() || self.open_from.is_some() {
             return false;
         }
         let done = self.names.with_news;

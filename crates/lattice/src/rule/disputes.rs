@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +13,7 @@ use super::backlogs::{Backlog, Comparison, CountedBacklog, ENDLESS, HeadKey, Nam
 use crate::{Acct, Address, BlockId, BlockStore, Ref, Verdict};
 
 /// So many peers' backlogs are told apart.
-const MOST_BACKLOGS: usize = 32;
-/// A small one is noted only among fewer than this, so that a crowd of peers cannot have large ones folded together.
-const MOST_SMALL: usize = 16;
+const MOST_BACKLOGS: usize = 16;
 /// So many of their heads are kept, in 24 MB. The accounts of any more stay in dispute.
 const MOST_HEADS: usize = 1 << 21;
 /// So many disputes of one account are told apart. A further one is joined to the last.
@@ -148,7 +145,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Notes a peer's large backlog. A later block of any account that it touches may have a rival in it.
     pub fn note_backlog(&mut self, comparison: Comparison) {
         let earlier = self.take_backlogs(|backlog, lattice| backlog.is_superseded_by(lattice, &comparison));
-        let mut backlog = Backlog::new(&comparison);
+        let mut backlog = Backlog::new(comparison);
         earlier.iter().for_each(|earlier| backlog.take_over_from(earlier));
         let backlogs = &mut self.disputes.backlogs;
         backlogs.push(backlog);
@@ -160,12 +157,11 @@ impl<S: BlockStore> Lattice<S> {
         self.revise_disputes();
     }
 
-    /// Notes that a peer has little or nothing that is not held. If it has left the heads of an awaited backlog unnamed, that
-    /// shrinks to the accounts of which it still has more. Says whether it should name their heads now.
-    pub fn note_rest_of_backlog(&mut self, comparison: &Comparison) -> bool {
-        let mut earlier = self.take_backlogs(|backlog, lattice| {
-            backlog.open_from.is_some() && !backlog.is_named() && backlog.is_superseded_by(lattice, comparison)
-        });
+    /// Notes that a peer has little or nothing that is not held. If it has left a backlog's heads unnamed, that backlog shrinks to
+    /// the accounts of which it still has more. Says whether it should name their heads now.
+    pub fn note_rest_of_backlog(&mut self, comparison: Comparison) -> bool {
+        let mut earlier = self
+            .take_backlogs(|backlog, lattice| !backlog.is_named() && backlog.is_superseded_by(lattice, &comparison));
         let Some(mut whole) = earlier.pop() else { return false };
         self.revise_disputes();
         if comparison.wanted == 0 {
@@ -177,54 +173,6 @@ impl<S: BlockStore> Lattice<S> {
         (rest.open_from, rest.overdue) = (whole.open_from, whole.overdue);
         self.disputes.backlogs.push(rest);
         true
-    }
-
-    /// Notes a peer's small backlog, in place of any of its earlier ones that are no longer awaited. Otherwise a node that
-    /// `is_settling` has no use for it, since its sales wait for finality. Says whether the peer should name the heads.
-    pub fn note_small_backlog(&mut self, comparison: &Comparison, now: Duration, is_settling: bool) -> bool {
-        let is_replaced = |backlog: &mut Backlog, lattice: &Self| {
-            let is_over = comparison.wanted > 0 || !backlog.is_named();
-            backlog.open_from.is_none() && is_over && backlog.is_superseded_by(lattice, comparison)
-        };
-        let earlier = self.take_backlogs(is_replaced);
-        let has_use = !earlier.is_empty() || !is_settling && self.disputes.backlogs.len() < MOST_SMALL;
-        let is_noted = has_use && comparison.wanted > 0;
-        if is_noted {
-            let mut backlog = Backlog::small(comparison, now);
-            earlier.iter().for_each(|earlier| backlog.take_over_from(earlier));
-            self.disputes.backlogs.push(backlog);
-            self.disputes.additions += 1;
-        }
-        if is_noted || !earlier.is_empty() {
-            self.revise_disputes();
-        }
-        is_noted
-    }
-
-    /// Puts the accounts of each small backlog in dispute that `is_left_behind`, given its peer and when it was described.
-    pub fn leave_backlogs_behind(&mut self, is_left_behind: impl Fn(Address, Duration) -> bool) {
-        let mut has_changed = false;
-        for backlog in &mut self.disputes.backlogs {
-            if let (Some(since), Some((peer, _))) = (backlog.arriving_since, backlog.peer())
-                && is_left_behind(peer, since)
-            {
-                (backlog.arriving_since, has_changed) = (None, true);
-            }
-        }
-        if has_changed {
-            self.revise_disputes();
-        }
-    }
-
-    /// Whether a small backlog that is on its way has more of the account of this provisional send, which is unclaimed.
-    /// Any two nodes that meet differ a little, so that is no dispute yet, and only a reason to wait a moment.
-    pub fn awaits_small_backlog(&self, send: Ref) -> bool {
-        let mut arriving = self.disputes.backlogs.iter().filter(|it| it.arriving_since.is_some() && it.covers(send));
-        arriving.any(|backlog| {
-            let account = self.fields(send).account;
-            let is_open = !self.status(send).is_final && self.claim(send).is_none();
-            is_open && backlog.awaits(self, &self.address(account), Some(account))
-        })
     }
 
     /// Takes the next part of the list of heads that has this key. Says whether more parts are awaited.
@@ -367,8 +315,7 @@ impl<S: BlockStore> Lattice<S> {
             open.range(Dispute::all_of(account)).any(|(_, dispute)| reaches(dispute))
                 || overdue.any(|((_, dispute), end)| at.is_none_or(|at| at < *end) && reaches(dispute))
         };
-        let mut covering =
-            backlogs.iter().filter(|it| it.arriving_since.is_none() && at.is_none_or(|at| it.covers(at)));
+        let mut covering = backlogs.iter().filter(|backlog| at.is_none_or(|at| backlog.covers(at)));
         account.is_some_and(is_named) || covering.any(|backlog| backlog.awaits(self, address, account))
     }
 

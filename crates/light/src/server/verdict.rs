@@ -81,8 +81,7 @@ fn standing_by_blocks<S: BlockStore>(
         return plain;
     }
     let may_have_known_better = is_cut_off && node.lag.has_lost_warnings && lattice.claim(at).is_none();
-    if is_to_asker && (node.lag.delays_check(lattice, at) || lattice.awaits_small_backlog(at) || may_have_known_better)
-    {
+    if is_to_asker && (node.lag.delays_check(lattice, at) || may_have_known_better) {
         // Silence would let her accept it unchecked, and a warning would outweigh the word of a node that knows better.
         waiting
     } else if is_cut_off && (judgement.verdict == Verdict::Waiting || origin != Origin::Clean) {

@@ -1,4 +1,4 @@
-//! Verdicts first: what a backlog will change here is known as soon as the reconciliation ends.
+//! Verdicts first: what a large backlog will change here is known as soon as the reconciliation ends.
 //!
 //! That names every account in which the peer has a rival, and every account of which it has more. The peer adds the sends
 //! that the ledger has forced. Each dispute is then passed on through the valley. None of this is signed, so it
@@ -58,7 +58,7 @@ struct Batch {
 }
 
 pub(super) struct Disputes {
-    /// The peers whose large backlogs the lattice has been told of, and the link on which each was described.
+    /// The peers whose backlogs the lattice has been told of, and the link on which each was described.
     described: BTreeMap<Address, Peer>,
     relayed: Meter,
     kept: VecDeque<Batch>,
@@ -152,17 +152,17 @@ impl<D: PieceStore> Sessions<D> {
             return;
         }
         let Description { forked, checkpoint, comparison, leads } = shown;
-        let (source, now) = (comparison.peer, cx.clock.now());
-        let (listener, until) = (Listener::new(comparison.key, leads), now + Timer::ClaimedCheckpoints.period());
-        if comparison.wanted as usize > cx.config.large_blocks {
-            self.disputes.described.insert(source, peer);
-            cx.lattice.note_backlog(comparison);
-        } else if !cx.lattice.note_rest_of_backlog(&comparison)
-            && !cx.lattice.note_small_backlog(&comparison, now, cx.health.is_settling)
-        {
+        let listener = Listener::new(comparison.key, leads);
+        if comparison.wanted as usize <= cx.config.large_blocks {
+            if cx.lattice.note_rest_of_backlog(comparison) {
+                self.link(peer).session.listener = Some(listener);
+            }
             return;
         }
+        let (source, until) = (comparison.peer, cx.clock.now() + Timer::ClaimedCheckpoints.period());
         self.link(peer).session.listener = Some(listener);
+        self.disputes.described.insert(source, peer);
+        cx.lattice.note_backlog(comparison);
         self.note_disputes(
             cx,
             Batch { checkpoint, has_rival: true, blocks: forked.into_iter().collect(), source, until },

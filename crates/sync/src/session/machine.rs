@@ -292,7 +292,7 @@ impl Session {
                 let leads = std::mem::take(&mut forecast.our_leads);
                 let namer = self.namer.insert(Namer::new(cx.lattice, forecast.key, self.mark, leads));
                 // So a contact that ends with the warnings has also said what ends them.
-                if !forecast.missing.blocks.is_empty() {
+                if forecast.missing.blocks.len() > cx.config.large_blocks {
                     short_list = namer.if_short(cx.lattice);
                 }
             }
@@ -314,11 +314,11 @@ impl Session {
         }
         let withheld = fed + outcome.missing.withhold(cx.lattice, &self.capped);
         let is_large = outcome.missing.blocks.len() > cx.config.large_blocks;
-        if !Role::of(cx.lattice.network(), &self.address).anchors() {
-            disputes::send_forced(cx, self.peer, &outcome);
-        } else if is_large {
+        if is_large && Role::of(cx.lattice.network(), &self.address).anchors() {
             outcome.missing.defer_losers(cx.lattice);
             outcome.fork_points.clear();
+        } else if is_large {
+            disputes::send_forced(cx, self.peer, &outcome);
         }
         outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
         if withheld > 0 {

@@ -130,13 +130,9 @@ impl<'a, S: BlockStore> FullView<'a, S> {
         }
         if is_delayed || is_disputed {
             doubts.checks.insert(*send, if self.lag.is_waiting() { Check::Delayed } else { Check::Unanswered });
-        } else if !is_claimed && (self.lag.waits_from.is_some() || self.awaits_small_backlog(send)) {
+        } else if !is_claimed && self.lag.waits_from.is_some() {
             doubts.checks.insert(*send, Check::Pending);
         }
-    }
-
-    fn awaits_small_backlog(&self, send: &BlockId) -> bool {
-        self.lattice.find(send).is_some_and(|at| self.lattice.awaits_small_backlog(at))
     }
 
     fn flag(&self, account: Acct) -> Option<Flag> {
@@ -335,7 +331,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
             _ if is_final => Check::Passed,
             Some(check) => check,
             None if is_doubted && !self.lag.is_waiting() => Check::Unanswered,
-            None if is_delayed || self.awaits_small_backlog(send) => Check::Pending,
+            None if is_delayed => Check::Pending,
             None if self.lag.is_behind => Check::Unchecked,
             None => Check::Passed,
         };

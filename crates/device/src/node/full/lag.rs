@@ -189,8 +189,6 @@ impl<D: Disk> Full<D> {
         // A whole valley's checks wait for a gateway's word, and each brings its payer's head.
         self.lattice.set_merging(is_merging && !is_gateway(cx));
         let has_disputes = self.lattice.review_disputes();
-        let is_linked = |address| cx.neighbours.keys().any(|peer| cx.address_of(*peer) == address);
-        self.lattice.leave_backlogs_behind(|peer, since| !is_linked(peer) || clock.expired(Timer::LongestCheck, since));
         let awaits_disputes = watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints);
         if has_disputes && !awaits_disputes {
             if watch.lag.awaits_disputes { self.lattice.close_disputes() } else { self.lattice.ignore_new_disputes() }
