@@ -42,7 +42,7 @@ In a busy mesh every reconciliation finds a few blocks, so honest sales would of
 A tester of the change also found that a passer-by's small backlog used up the node's one budget of 30 minutes, after which it took no dispute at all (`later_disputes.py`).
 The next attempt should dispute a small backlog only once its link has broken, or show that the short record's judge is wrong.
 
-[The second design](lasting-evidence.md#a-small-backlog) holds.
+[The second design](lasting-evidence.md#a-small-backlog) was undone too.
 
 ## A disputed payer's next sale
 The same tester found that a light stall's dispute covers only that send and the sources asked about (`light/src/wallet/opinion.rs`). With the kiosk out of reach, the payer's next sale was accepted. [It now covers the account's later blocks](lasting-evidence.md#the-payers-next-sale).
