@@ -151,7 +151,8 @@ fn a_large_mesh_with_a_lying_relay_settles_in_five_minutes() {
 }
 
 /// How a device that is still behind in such a mesh has shown. Any change of timing picks another of these.
-const SOMEBODY_IS_BEHIND: [&str; 6] = [
+const SOMEBODY_IS_BEHIND: [&str; 7] = [
+    " may not sign: Some(Listening)",
     " as waiting (provisional, moving 0), and it is ",
     " has not caught up",
     " has balances (",
