@@ -58,7 +58,7 @@ A node whose payments the ledger is settling notes none: its sales wait for fina
 
 **It was undone.** `promises_hold_in_a_short_record` passed once with it, failed once, and then failed in one of eight runs by hand. In that record the gateway was killed, and four seconds later a light stall
 showed an honest payment as `disputed`, at "Wait". That is what the design says, and the judge of such runs allows no dispute where nobody cheats.
-The judge of `history_behind.py` does allow exactly that, as "Wait" within a minute of a fault. To give every run that allowance would weaken a test, and nobody had reviewed it, so the bug is open again.
+The judge of `history_behind.py` does allow exactly that, as "Wait" within a minute of a fault. To give every run that allowance would weaken a test, and nobody had reviewed it, so the bug is open again. Without the design, 16 runs of 16 passed.
 The next attempt can restore e0649d2c, and either have that allowance reviewed, or report such a backlog to a light stall as a wait that is no dispute. The gate's runs below still had this design.
 
 **What it left.** While it is on its way, only the payer's own account is looked at, and not the sources of his money. A node notes none while it has 16 backlogs.

@@ -8,7 +8,7 @@ Those give each gain by itself.
 
 ## At full size
 `merge_phones.py --seed 410771 --join-limit 420`, one run of each build on a virtual machine of 32 cores. The three full nodes were on a disk, and the wallets in memory. All 3,000 wallets took part each time.
-"Before" is the release build of 5875254e. "Trial" has the first versions of the changes, no link-time optimisation, and `--verbose`. "After" is a release build of all the work on speed, with [lasting doubts](lasting-evidence.md) as they were before their last commit.
+"Before" is the release build of 5875254e. "Trial" has the first versions of the changes, no link-time optimisation, and `--verbose`. "After" is a release build of all the work on speed, with [lasting doubts](lasting-evidence.md) as they were before their last two changes.
 Limits are calculated. Times are seconds from the bridge coming up; those of phones are for 50%, 90%, 99% and the last.
 
 | Phase | Limit | How that is counted | Before | Trial | After |
@@ -41,7 +41,7 @@ Trade ends with the last phone, so the first column's last two rows include twel
 | An average wallet | 0.3, 0.3 | not measured | 3.5, 3.8 | | waits for the far node |
 
 Until agreement the bridge was 92% and then 95% full, the uplink 97% and 96%, and the machine 70% and 66% idle. The far node's heap was 484, 486 and 529 MB; the last rise is not traced.
-All 92,635, 90,645 and 91,448 answers of the wallets agreed with the nodes' dumps. The trial's dump of 8,758,303 blocks passed `rule.py`. The check of the first dump was ended after ten minutes. AFTER_RULE
+All 92,635, 90,645 and 91,448 answers of the wallets agreed with the nodes' dumps. The far node's dumps of the last two runs, of 8.76 million blocks each, passed `rule.py`. The check of the first was ended after ten minutes.
 
 ### Why the last were last
 - **Before,** the far node told eight wallets of each neighbour at a time, and the roads were nearly idle.
@@ -85,4 +85,21 @@ These ran in turn on six cores of a busy machine, with the build that is called 
 The stall's finality there needs a fallback, and such a device [puts those off](collapse.md), so we infer that this passed the test's 130 s. Nothing was changed.
 
 ## Trade and settlement
-HAND_IN
+The first two runs were of the build that is called "after", on 12 cores of a busy machine. The others were of a release build of 648e1963, side by side on the virtual machine.
+Since then only the dispute of a small backlog [has been undone](lasting-evidence.md#a-small-backlog), and they were not run again.
+
+| Run | Cores | Seed | Promises | Saved | p99 to saved |
+|---|---|---|---|---|---|
+| `kestrel sim road` | 12 | 3163079044 | All held | 8,544 of 8,571 | 2.3 s |
+| `kestrel sim long-outage` | 12 | 3444737690 | **One breach** | 12,143 of 12,164 | 3.6 s |
+| `kestrel sim road` | 11 | 3546957200 | All held | 8,375 of 8,392 | 3.2 s |
+| `kestrel sim long-outage` | 12 | 3599187720 | All held | 12,115 of 12,129 | 2.4 s |
+| `bench/travel.py`, three runs | 9 | 390877, 640213, 902551 | Nobody unpaid or flagged | 409, all accepted; 283 of them cut off | |
+
+**The breach** was one look-up of a stranger's payment on the settled mesh, which answered 503 after its 4 s. The next slowest took 2.9 s, and no answer was wrong.
+That is how [the known wait behind leaves](look-ups-behind-leaves.md) shows, but this one's cause was not traced.
+
+## Two more failures of tests
+- The control of `provisional_loss_of_a_guarded_sale…` once got no offer of the day within 180 s of its cut, while other tests ran beside it at a load of 200. A device that is short of processor time believes a heartbeat for longer, which would explain it. No log was kept, so that is not shown.
+- The open seed 8420050345, with a lying relay, is now late in one more way: at its limit a wallet still awaits the answer to its head query. It settles after 535 s. Whether [asking far nodes late](power-cut-waiting.md) adds to that was not traced.
+  That test's list of symptoms has grown by two, and the long line's by one. Each seed must still settle when it is given longer.
